@@ -405,6 +405,8 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [A slow worker refused the retry of a commit, and misdated dead letters](r2-new-slow-worker-refuses-a-retry.md)
 - [A stream of smaller requests kept every larger one from being parsed](r2-new-smaller-requests-starve-larger.md)
 - [Some slips with times still pass](r2-new-some-slips-with-times-pass.md)
+- [A length in place of a deadline deleted the key](r3-5-length-deletes-the-key.md)
+- [The testbed hid a timer's exception](r3-15-testbed-hides-a-timers-exception.md)
 - [Projects that ran rightly were refused](r2-new-sound-projects-are-refused.md)
 - [Once clocks had been ahead, PostgreSQL's view had null for keys with deadlines](r2-new-sql-view-hides-sheltered-values.md)
 - [After the primary's clock was ahead, a stuck standby showed no lag](r2-new-standby-hides-its-lag.md)

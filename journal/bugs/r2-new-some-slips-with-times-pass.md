@@ -8,6 +8,4 @@
 
 **Cost.** Deployed code aborts if it adds a length of 21 to 24 days, with odd hours, to a time of 0.
 
-**Open.** A length that comes from an argument, a key, an object, an enum or another file still passes. It is the same number as one that follows a time of 0.
-
-**Test.** `a_fixed_length_in_place_of_a_time_fails_the_deploy` and `a_midnight_in_seconds_is_no_deadline`. Expected to fail: `a_length_that_is_known_only_at_run_time_is_no_deadline`.
+**Since.** A length that came from an argument, a key or another file still passed. [New deployments now refuse every time before 2001](r3-5-length-deletes-the-key.md), and the compiler's check is gone. That entry has the tests.

@@ -43,7 +43,10 @@ export class Testbed<Module = AnyWorkflows> {
   /** What `tx.sorted(key).range(options)` would give. */
   range<T = any>(key: string, options?: RangeOptions): Promise<Page<NoInfer<T>>>;
 
-  /** Moves `now` on, and runs each timer at its time, with those that they schedule in turn. */
+  /**
+   * Moves `now` on, and runs each timer at its time, with those that they schedule in turn.
+   * Once all have run, it throws an `AbortedError` for the first that threw or passed a limit.
+   */
   advance(ms: number): Promise<void>;
 
   /** The events that a topic has been given since the last call, in order. */

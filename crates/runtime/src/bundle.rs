@@ -17,6 +17,10 @@ pub(crate) const PACKAGES: &str = "node_modules/";
 /// The function that the top level of a CommonJS file becomes.
 pub(crate) const COMMONJS_BODY: &str = "__body";
 
+/// An empty module that ends each bundle from cluster version 26 on. Nothing imports it, so the
+/// previous release loads such a bundle too, and runs it by its own rules.
+const VERSION_26_MARK: &str = "leaseflow:26";
+
 const MAGIC: &[u8] = b"leaseflow-bundle";
 const FORMAT: u8 = 1;
 
@@ -29,7 +33,7 @@ pub struct Bundle {
 }
 
 /// One source file, compiled.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Module {
     /// The file's path from the entry's folder, as errors show it.
     pub name: String,
@@ -71,6 +75,19 @@ pub(crate) fn owner_of(place: &str) -> &str {
 }
 
 impl Bundle {
+    /// The same code, to be run by this release's rules, as every new deployment is.
+    pub fn marked_as_new(mut self) -> Self {
+        if self.is_from_before_version_26() {
+            self.modules.push(Module { name: VERSION_26_MARK.to_owned(), ..Module::default() });
+        }
+        self
+    }
+
+    /// Whether an earlier release deployed it. It keeps the meaning that it had then.
+    pub(crate) fn is_from_before_version_26(&self) -> bool {
+        self.module(VERSION_26_MARK).is_none()
+    }
+
     /// The files that this was compiled from. A decoded bundle has none.
     pub fn sources(&self) -> &[PathBuf] {
         &self.sources

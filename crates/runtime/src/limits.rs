@@ -6,6 +6,8 @@ use leaseflow_protocol::limits::{
 };
 use serde_json::{Map, Value as Json};
 
+use crate::timers::EarlyTimes;
+
 /// A run may hold up its worker's renewals, and two seconds of that would cost it its leases.
 const CPU_MS_CEILING: usize = 500;
 pub(crate) const MEMORY_BYTES_CEILING: usize = 128 << 20;
@@ -56,6 +58,8 @@ pub struct Limits {
     /// own dates, and without the web's globals.
     /// Deployments are stored that were accepted when all code ran so.
     pub may_load_leniently: bool,
+    /// Which times before 2001 throw. A bundle from before cluster version 26 keeps its own rule.
+    pub early_times: EarlyTimes,
 }
 
 impl Default for Limits {
@@ -75,6 +79,7 @@ impl Default for Limits {
             load_memory_bytes: 64 << 20,
             is_accepted: false,
             may_load_leniently: false,
+            early_times: EarlyTimes::Refused,
         }
     }
 }

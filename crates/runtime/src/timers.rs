@@ -1,4 +1,4 @@
-//! The rules of `tx.schedule`, for the interpreter and for traces alike.
+//! The rules of `tx.schedule` and of deadlines, for the interpreter and for traces alike.
 
 use std::ffi::CStr;
 
@@ -11,19 +11,47 @@ const ID_REUSED: &CStr =
     c"id_reused: this timer's id was first used with another workflow or other \
     arguments, so it would never run; give it another id, or none";
 
-pub(crate) const NOT_UNIX_MS: &CStr =
+const BEFORE_2001: &CStr =
+    c"a time must be Unix milliseconds, and this one is before 2001; add tx.now to a length of \
+    time, multiply Unix seconds by 1000, or use Math.max(tx.now, ...) if it may mean at once";
+const IN_SECONDS: &CStr =
     c"a time must be Unix milliseconds, and this is in Unix seconds; multiply it by 1000";
-/// In 2001. A testbed's clock may be earlier.
-pub(crate) const UNIX_MS_MIN: u64 = 1_000_000_000_000;
+/// In 2001.
+const UNIX_MS_MIN: u64 = 1_000_000_000_000;
 
-/// Any time is, unless as Unix seconds it would be in the next ten years.
-///
-/// Whole days are rather a length after 0, as in `(last ?? 0) + 21 * DAY`, which means at once.
-pub(crate) fn is_unix_ms(at_ms: u64, now_unix_ms: u64) -> bool {
-    let ahead = now_unix_ms..now_unix_ms.saturating_add(TIMER_DELAY_MS_MAX);
-    !ahead.contains(&at_ms.saturating_mul(1000))
-        || at_ms.is_multiple_of(86_400_000)
-        || now_unix_ms <= UNIX_MS_MIN
+/// Which deadlines and timers' times before 2001 are refused. Such a time is nearly always a
+/// length or Unix seconds, and would delete its key or run its timer at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EarlyTimes {
+    /// All, even if this machine's clock is that early too.
+    Refused,
+    /// For a testbed, whose clock a test may set to 0.
+    RefusedUnlessNowIsEarly,
+    /// The rule of bundles from before cluster version 26, which keep it. They refuse a time that
+    /// as Unix seconds would be in the next ten years, unless it is whole days or a delay's end.
+    RefusedIfLikeSeconds,
+}
+
+impl EarlyTimes {
+    /// Gives the rule that a time breaks, if any. `is_delay` says that it was counted from now.
+    pub(crate) fn check(
+        self,
+        at_ms: u64,
+        now_unix_ms: u64,
+        is_delay: bool,
+    ) -> Result<(), &'static CStr> {
+        match self {
+            _ if at_ms >= UNIX_MS_MIN => Ok(()),
+            Self::Refused => Err(BEFORE_2001),
+            _ if now_unix_ms <= UNIX_MS_MIN => Ok(()),
+            Self::RefusedUnlessNowIsEarly => Err(BEFORE_2001),
+            Self::RefusedIfLikeSeconds => {
+                let ahead = now_unix_ms..now_unix_ms.saturating_add(TIMER_DELAY_MS_MAX);
+                let is_length = is_delay || at_ms.is_multiple_of(86_400_000);
+                if ahead.contains(&(at_ms * 1000)) && !is_length { Err(IN_SECONDS) } else { Ok(()) }
+            }
+        }
+    }
 }
 
 /// Gives the timer's id, or the rule that it breaks.
@@ -35,6 +63,7 @@ pub(crate) fn schedule(
     options: &str,
     arguments: Value,
     now_unix_ms: u64,
+    early_times: EarlyTimes,
 ) -> Result<Result<String, &'static CStr>, Stop> {
     let is_near = |at_ms: &u64| *at_ms <= now_unix_ms.saturating_add(TIMER_DELAY_MS_MAX);
     let is_delay = options.starts_with('+');
@@ -44,8 +73,8 @@ pub(crate) fn schedule(
     let (Some(at_ms), true, Some(workflow)) = (at_ms, id.is_none_or(is_id), options.next()) else {
         return Ok(Err(c"a timer may be at most ten years ahead; its time is in milliseconds"));
     };
-    if !is_delay && !is_unix_ms(at_ms, now_unix_ms) {
-        return Ok(Err(NOT_UNIX_MS));
+    if let Err(rule) = early_times.check(at_ms, now_unix_ms, is_delay) {
+        return Ok(Err(rule));
     }
     // It would only replay this run's outcome. But a timer may repeat itself.
     let is_own = id.zip(transaction.id()).is_some_and(|(id, own)| unquoted(id) == unquoted(own));

@@ -134,7 +134,12 @@ class Testbed {
     checkNumber("the time to advance by", ms);
     const from = Math.floor(this.now);
     this.now += ms;
-    await this.#change({ advance: { from, to: Math.floor(this.now) } });
+    const { failed } = await this.#change({ advance: { from, to: Math.floor(this.now) } });
+    if (!failed?.length) return;
+    const [{ id, workflow, code, message }, ...rest] = failed;
+    const others = rest.length > 0 ? `, and ${rest.length} more after it` : "";
+    const what = `the timer of ${workflow} failed${others}: ${message}`;
+    resultOf({ status: "aborted", code, message: what }, id);
   }
 
   /** @param {string} topic */

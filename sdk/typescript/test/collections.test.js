@@ -124,7 +124,7 @@ inBoth("a query only reads, and leaves its id unused", async (leaseflow) => {
   assert.deepEqual(await leaseflow.run("look", [["get", "seen"]], id), [null]);
   await leaseflow.run("increment", { keys: ["seen"] });
   assert.deepEqual(await leaseflow.run("look", [["get", "seen"]], id), [1]);
-  assert.match((await leaseflow.run("look", [["expire", "seen", 0]]))[0], /a query only reads/);
+  assert.match((await leaseflow.run("look", [["expire", "seen", 1e12]]))[0], /a query only reads/);
   await assert.rejects(leaseflow.run("look", null, id), { code: "exception" });
   assert.deepEqual(await leaseflow.run("increment", { keys: ["seen"] }, id), [2]);
   const timer = { name: "look", options: { afterMs: 0 } };
@@ -139,7 +139,7 @@ test("a key that has expired is not listed, and may become a collection", async 
   await bed.run("file", { key: "a", count: 1 });
   assert.deepEqual(await bed.range("b"), { entries: [] });
   assert.deepEqual(await all(bed.keys()), ["a"]);
-  assert.match((await bed.run("calls", [["expire", "a", 0]]))[0], /is a sorted collection/);
+  assert.match((await bed.run("calls", [["expire", "a", 1e12]]))[0], /is a sorted collection/);
 });
 
 test("the feed names no query or aborted run for deleting an expired key", async (t) => {

@@ -45,19 +45,19 @@ test("a timer runs under its first id and time, and can be cancelled", patient, 
   await assert.rejects(later("increment", { afterMs: 0, id: "alarm" }), /id_reused/);
   assert.ok((await eventually(() => other.outcome("alarm"))).result.now >= atMs);
   assert.equal((await other.cancel(await later("increment", { afterMs: 1e9 }))).status, "aborted");
-  const past = await later("observe", { atMs: 0 });
+  const past = await later("observe", { atMs: 1e12 });
   await eventually(() => other.outcome(past));
   assert.equal(await one.get("never"), undefined);
 });
 
 test("a timer cannot have the id of the run that sets it", patient, async () => {
-  const timer = { name: "increment", args: { keys: ["never"] }, options: { atMs: 0, id: "own" } };
+  const timer = { name: "increment", args: { keys: ["never"] }, options: { atMs: 1e12, id: "own" } };
   const refusal = { code: "exception", message: /own id/ };
   await assert.rejects(one.run("later", timer, { id: "own" }), refusal);
 });
 
 test("a timer that gives its own id to another throws, whoever runs it", patient, async () => {
-  const again = (/** @type {string} */ id) => ({ name: "observe", options: { atMs: 0, id } });
+  const again = (/** @type {string} */ id) => ({ name: "observe", options: { atMs: 1e12, id } });
   const later = (/** @type {string} */ id, /** @type {number} */ afterMs) =>
     one.run("later", { name: "later", args: again(id), options: { afterMs, id } });
   await later("due", 0);

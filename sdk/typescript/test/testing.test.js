@@ -75,3 +75,29 @@ test("keys expire by its own clock", async () => {
   await testbed.advance(1);
   assert.equal(await testbed.get("book"), undefined);
 });
+
+test("a timer that fails makes advance throw, once the others have run", async () => {
+  const testbed = open();
+  /** @param {string} name @param {unknown} args @param {number} afterMs */
+  const later = (name, args, afterMs) =>
+    testbed.run("later", { name, args, options: { afterMs, id: `at-${afterMs}` } });
+  await later("misbehave", "throw", 1);
+  await later("misbehave", "sprawl", 2);
+  await later("increment", { keys: ["rung"] }, 3);
+  await later("misbehave", "sprawl", 11);
+  await later("decline", { key: "a" }, 21);
+  const message = /the timer of misbehave failed, and 1 more after it: .*Error/;
+  const thrown = { name: "AbortedError", code: "exception", id: "at-1", message };
+  await assert.rejects(testbed.advance(10), thrown);
+  assert.equal(await testbed.get("rung"), 1);
+  await assert.rejects(testbed.advance(10), { code: "limit_exceeded", id: "at-11" });
+  await testbed.advance(10);
+});
+
+test("a time before 2001 throws, unless its own clock is as early", async () => {
+  const testbed = open();
+  const early = () => testbed.run("later", { name: "observe", options: { atMs: 600_000 } });
+  await assert.rejects(early(), { code: "exception", message: /before 2001/ });
+  testbed.now = 0;
+  await early();
+});

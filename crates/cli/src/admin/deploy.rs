@@ -56,9 +56,7 @@ impl Note {
 }
 
 pub(crate) async fn run(args: Args) -> Result<()> {
-    let mut bundle = compile(&args.file)?;
-    // The worker that takes it may be of a release that would not.
-    bundle.guard();
+    let bundle = compile(&args.file)?;
     let (code, options) = (bundle.encode().to_vec(), args.note.options(args.guards.allow_removing));
     let client = args.remote.connect().await?;
     announce(&match args.guards.replaces.map(DeploymentId) {

@@ -15,7 +15,7 @@ use anyhow::{Context, Result, bail};
 use leaseflow_client::{Answer, Operation, Outcome, Problem, Value, new_id};
 use leaseflow_engine::{Command, Event};
 use leaseflow_protocol::request::Mode;
-use leaseflow_runtime::{Console, Limits, Sandbox, compile};
+use leaseflow_runtime::{Console, EarlyTimes, Limits, Sandbox, compile};
 use serde::Deserialize;
 use serde_json::{Value as Json, json};
 
@@ -81,7 +81,8 @@ pub(crate) fn run(args: Args) -> Result<()> {
 fn load(file: &Path) -> Result<Sandbox> {
     let console: Console =
         Box::new(|line| drop(writeln!(io::stdout(), "{}", json!({"log": line}))));
-    Ok(Sandbox::load_with_console(&compile(file)?, Limits::default(), Some(console))?)
+    let limits = Limits { early_times: EarlyTimes::RefusedUnlessNowIsEarly, ..Limits::default() };
+    Ok(Sandbox::load_with_console(&compile(file)?, limits, Some(console))?)
 }
 
 fn ask(testbed: &Testbed, question: Question) -> Result<Json> {
@@ -103,7 +104,7 @@ fn ask(testbed: &Testbed, question: Question) -> Result<Json> {
             let pairs = values.into_iter().map(|(key, value)| (key, value.into())).collect();
             testbed.run(Operation::Import { id: new_id(), pairs }, 0)
         }
-        Question::Advance { from, to } => return testbed.advance(from, to).map(|()| json!({})),
+        Question::Advance { from, to } => return Ok(json!({"failed": testbed.advance(from, to)?})),
         Question::Events { topic } => {
             let spell =
                 |event: &Event| Ok(json!({"id": event.id, "value": verbatim(&event.value)?}));

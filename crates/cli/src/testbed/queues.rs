@@ -4,10 +4,12 @@ use std::cell::{Cell, RefCell};
 
 use anyhow::{Result, anyhow, bail};
 use futures::FutureExt;
-use leaseflow_client::{Answer, Problem};
+use leaseflow_client::{Answer, Outcome, Problem};
 use leaseflow_engine::{Command, Event, Host, Queues, Receive};
+use leaseflow_protocol::failure::FAILURE_CODES;
 use leaseflow_protocol::limits::EVENTS_PER_CALL_MAX;
 use leaseflow_protocol::store::{Reply, Request};
+use serde::Serialize;
 
 use super::solo::Solo;
 
@@ -18,12 +20,27 @@ pub(super) struct Testbed {
     solo: RefCell<Solo>,
     queues: Queues,
     unix_ms: Cell<u64>,
+    failed_timers: RefCell<Vec<FailedTimer>>,
+}
+
+/// A timer that a cluster would keep a dead letter of.
+#[derive(Serialize)]
+pub(super) struct FailedTimer {
+    id: String,
+    workflow: String,
+    code: String,
+    message: String,
 }
 
 impl Testbed {
     pub(super) fn new(solo: Solo) -> Self {
         let queues = Queues::new(solo.store.layout().clone());
-        Self { solo: RefCell::new(solo), queues, unix_ms: Cell::new(0) }
+        Self {
+            solo: RefCell::new(solo),
+            queues,
+            unix_ms: Cell::new(0),
+            failed_timers: RefCell::default(),
+        }
     }
 
     /// `now_unix_ms` is what a workflow sees as `tx.now`.
@@ -38,12 +55,13 @@ impl Testbed {
     }
 
     /// Runs each timer that is due by `to_ms`, at its own time or else at `from_ms`.
-    pub(super) fn advance(&self, from_ms: u64, to_ms: u64) -> Result<()> {
+    /// Gives those that failed.
+    pub(super) fn advance(&self, from_ms: u64, to_ms: u64) -> Result<Vec<FailedTimer>> {
         self.unix_ms.set(from_ms);
         for _ in 0..TIMER_BATCHES_MAX {
             match finish(self.queues.run_due_timers(self))? {
                 Some(next_ms) if next_ms <= to_ms => self.unix_ms.update(|it| it.max(next_ms)),
-                _ => return Ok(()),
+                _ => return Ok(self.failed_timers.take()),
             }
             self.flush();
         }
@@ -61,6 +79,22 @@ impl Testbed {
                 return Ok(all);
             }
         }
+    }
+
+    fn perform_noting_failure(&self, command: Command, unix_ms: u64) -> Answer {
+        let timer = match &command {
+            Command::Timer(workflow, _, id) => Some((workflow.clone(), id.name.clone())),
+            _ => None,
+        };
+        let answer = self.solo.borrow_mut().perform(command, unix_ms);
+        if let Some((workflow, id)) = timer
+            && let Answer::Decided { outcome, replayed: false } = &answer
+            && let Outcome::Aborted { code, message } = outcome.clone()
+            && FAILURE_CODES.contains(&&*code)
+        {
+            self.failed_timers.borrow_mut().push(FailedTimer { id, workflow, code, message });
+        }
+        answer
     }
 
     fn flush(&self) {
@@ -83,8 +117,7 @@ impl Host for Testbed {
     }
 
     async fn perform(&self, commands: Vec<Command>, unix_ms: u64, _: u32) -> Vec<Answer> {
-        let mut solo = self.solo.borrow_mut();
-        commands.into_iter().map(|command| solo.perform(command, unix_ms)).collect()
+        commands.into_iter().map(|command| self.perform_noting_failure(command, unix_ms)).collect()
     }
 
     /// With no other tenure to look after, all that is ever asked is the time.

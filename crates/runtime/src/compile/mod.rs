@@ -7,7 +7,6 @@ mod adapt;
 mod classes;
 mod commonjs;
 mod constants;
-mod deadlines;
 mod defaults;
 mod effects;
 mod enums;
@@ -72,7 +71,7 @@ pub fn compile(entry: &Path) -> Result<Bundle, CompileError> {
         let line = read(&sources[number]).ok().map(|text| transpile::line_at(&text, offset));
         return Err(Flaw { line, message }.in_file(&sources[number], &sources));
     }
-    let bundle = Bundle { modules: commonjs::link(&units), sources };
+    let bundle = Bundle { modules: commonjs::link(&units), sources }.marked_as_new();
     if bundle.encode().len() > DEPLOYMENT_BYTES_MAX {
         return Err(Flaw::too_large().in_file(entry, &bundle.sources));
     }

@@ -27,7 +27,7 @@ use super::requires::Requires;
 use super::settings::{Fields, Settings};
 use super::unit::{Format, Loading};
 use super::usage::Usage;
-use super::{classes, deadlines, defaults, enums, imports, is_in_package, live, typescript};
+use super::{classes, defaults, enums, imports, is_in_package, live, typescript};
 use crate::bundle::{BUILT_IN_MODULE, Origin};
 use crate::isolate::Stack;
 
@@ -155,9 +155,6 @@ fn script_module(
     check(text, &constants.flaws)?;
 
     check(text, &classes::check(&program, &scoping, settings.fields))?;
-    if !is_in_package(file) {
-        check(text, &deadlines::check(&program, &scoping))?;
-    }
 
     let (enums, effects) =
         (Enums::of(&program), Effects::of(&program, &scoping, imported.is_package));

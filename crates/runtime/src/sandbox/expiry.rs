@@ -6,7 +6,6 @@ use leaseflow_protocol::workflow::Deadline;
 use super::access::{Arguments, access, access_with};
 use super::call::Call;
 use super::quickjs::{Context, Handle, Kind, Thrown};
-use crate::timers::{NOT_UNIX_MS, is_unix_ms};
 
 /// The prelude gives the value, a number of milliseconds, and whether those count from now.
 pub(super) fn put(
@@ -51,10 +50,9 @@ pub(super) fn expires_at(
 }
 
 fn time_of(call: &Call<'_>, context: Context, number: &Handle) -> Result<u64, Thrown> {
-    match milliseconds_of(context, number)? {
-        at_ms if is_unix_ms(at_ms, call.now_unix_ms) => Ok(at_ms),
-        _ => Err(context.throw_type_error(NOT_UNIX_MS)),
-    }
+    let at_ms = milliseconds_of(context, number)?;
+    let checked = call.limits.early_times.check(at_ms, call.now_unix_ms, false);
+    checked.map(|()| at_ms).map_err(|rule| context.throw_type_error(rule))
 }
 
 fn milliseconds_of(context: Context, number: &Handle) -> Result<u64, Thrown> {

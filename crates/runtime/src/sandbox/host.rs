@@ -173,7 +173,8 @@ fn emit(call: &Call<'_>, context: Context, arguments: Arguments<'_>) -> Result<H
 
 fn schedule(call: &Call<'_>, context: Context, arguments: Arguments<'_>) -> Result<Handle, Thrown> {
     let scheduled = access_with(call, context, arguments, |transaction, options, arguments| {
-        let id = timers::schedule(transaction, options, arguments, call.now_unix_ms)?;
+        let early_times = call.limits.early_times;
+        let id = timers::schedule(transaction, options, arguments, call.now_unix_ms, early_times)?;
         Ok(id.map(|id| *call.progress.value_read.borrow_mut() = id.into()))
     })?;
     scheduled.map_err(|rule| context.throw_type_error(rule))?;

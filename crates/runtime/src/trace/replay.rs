@@ -132,8 +132,9 @@ impl Replay {
                 let deadline = match usual(whole_ms(registers.number(milliseconds)))? {
                     ttl_ms if is_ttl => Deadline::After { ttl_ms },
                     at_ms => {
-                        let is_time = timers::is_unix_ms(at_ms, host.invocation.now_unix_ms);
-                        Deadline::At { unix_ms: usual(is_time.then_some(at_ms))? }
+                        let now_ms = host.invocation.now_unix_ms;
+                        usual(limits.early_times.check(at_ms, now_ms, false).ok())?;
+                        Deadline::At { unix_ms: at_ms }
                     }
                 };
                 let value = usual(registers.within(json, limits.value_bytes))?.into();
@@ -234,7 +235,8 @@ impl Replay {
         let arguments = usual(self.registers.within(json, host.limits.value_bytes))?.into();
         let beyond = Beyond::Live { transaction: host.transaction, is_kept: true };
         let mut tape = Tape::new(Vec::new(), beyond);
-        let id = timers::schedule(&mut tape, options, arguments, host.invocation.now_unix_ms)?;
+        let (now_ms, early_times) = (host.invocation.now_unix_ms, host.limits.early_times);
+        let id = timers::schedule(&mut tape, options, arguments, now_ms, early_times)?;
         let calls = tape.into_calls().0.into_iter();
         self.made.extend(calls.map(|call| Made::Other(call.into())));
         self.take_in_id(to, Some(&usual(id.ok())?))

@@ -5,7 +5,7 @@ use std::fs;
 
 use leaseflow_protocol::Value;
 use leaseflow_protocol::request::Outcome;
-use leaseflow_protocol::workflow::SortedCall;
+use leaseflow_protocol::workflow::{Deadline, Schedule, Scheduled, SortedCall};
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Secret, Stop, Transaction};
 use leaseflow_runtime::{Bundle, CompileError, Limits, Sandbox, compile};
 
@@ -21,6 +21,16 @@ impl Transaction for Keys {
     /// Every collection is empty.
     fn sorted(&mut self, _: &str, _: SortedCall) -> Result<Option<Value>, Stop> {
         Ok(None)
+    }
+
+    /// The deadline is not kept.
+    fn set_expiring(&mut self, key: &str, value: Value, _: Deadline) -> Result<(), Stop> {
+        self.set(key, Some(value))
+    }
+
+    /// Nor is a timer.
+    fn schedule(&mut self, _: Schedule<'_>) -> Result<Scheduled, Stop> {
+        Ok(Scheduled::New("timer".into()))
     }
 
     fn get(&mut self, key: &str) -> Result<Option<Value>, Stop> {

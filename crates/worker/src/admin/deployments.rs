@@ -106,6 +106,12 @@ pub(crate) async fn check_none_is_removed(
     Err(Problem::new(Code::BadRequest, message))
 }
 
+/// Gives a new deployment this release's rules, even if the previous release compiled it.
+/// Bytes that are no bundle are left for [`try_out`] to refuse.
+pub(crate) fn as_new(code: Value) -> Value {
+    Bundle::decode(&code).map_or(code, |bundle| bundle.marked_as_new().encode())
+}
+
 /// Makes `code` current, and waits until every worker serves it or something newer.
 /// `None` if it was to replace a deployment that is no longer current, and so did nothing.
 pub(crate) async fn publish(

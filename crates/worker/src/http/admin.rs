@@ -57,8 +57,10 @@ type Reply<T> = Result<Json<T>, Failure>;
 
 pub(super) async fn deploy(call: Call, body: Body) -> Reply<Deployed> {
     let (code, _reservation) = call.read(body, DEPLOYMENT_BYTES_MAX).await?;
-    let (options, permit) = (call.query()?, call.acquire(&call.shell.limits.trial_loads).await?);
-    switch_to(&call, code.into(), options, permit).await
+    let options: DeployOptions = call.query()?;
+    let permit = call.acquire(&call.shell.limits.trial_loads).await?;
+    let code = if options.was_accepted { code.into() } else { deployments::as_new(code.into()) };
+    switch_to(&call, code, options, permit).await
 }
 
 /// Deploys old code under a new number, so that the numbers that workers follow only rise.

@@ -35,13 +35,13 @@ export const slow = workflow({
   run: (tx) => tx.add("runs", 1),
 });
 export const ring = workflow({ run: (tx) => tx.put("rung", true) });
-export const alarm = workflow({ run: (tx) => tx.schedule("ring", null, { atMs: 0 }) });
+export const alarm = workflow({ run: (tx) => tx.schedule("ring", null, { atMs: 1e12 }) });
 export const draw = workflow({
   run: (tx) => [tx.schedule("ring", null, { atMs: tx.now + 60_000 }), `${Math.random()}`, crypto.randomUUID()],
 });
 export const guess = workflow({ run: () => [`${Math.random()}`, crypto.randomUUID()] });
 export const plan = workflow({
-  run(tx, count) { while (count--) tx.schedule("slow", count, { atMs: 0 }); },
+  run(tx, count) { while (count--) tx.schedule("slow", count, { atMs: 1e12 }); },
 });
 "#;
 

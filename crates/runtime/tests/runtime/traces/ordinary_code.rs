@@ -92,7 +92,7 @@ fn a_short_workflow_with_lower_limits_is_traced_within_them() {
 
 #[test]
 fn what_a_trace_does_not_know_is_left_to_the_interpreter_which_is_said() {
-    let mut pair = Pair::of(&main_with("tx.put('k', a);\nif (a > 1) tx.expire('k', a)"));
+    let mut pair = Pair::of(&main_with("tx.put('k', a);\nif (a > 1) tx.expire('k', tx.now + a)"));
     let stats = pair.run_all(&["1", "2"]);
     assert_eq!((stats.traced, stats.interpreted), (1, 3));
     assert_eq!(stats.obstacle.unwrap(), "the built-in `expire`, at main.ts:2");
@@ -143,5 +143,16 @@ fn an_instance_that_hides_its_state_is_refused_by_traces_too() {
             let ending = pair.compare(invocation("main", "1")).unwrap();
             assert!(aborted_saying(&ending, "exception", "cannot carry"), "{value}: {ending:?}");
         }
+    }
+}
+
+#[test]
+fn a_trace_takes_no_time_before_2001() {
+    for call in ["put('k', 1, { expiresAtMs: a })", "schedule('main', 1, { atMs: a })"] {
+        let mut pair = Pair::of(&main_with(&format!("tx.{call}")));
+        let stats = pair.run_all(&["1800000000001", "600000"]);
+        assert!(stats.traced > 0, "{call}: {stats:?}");
+        let ending = pair.compare(invocation("main", "600000")).unwrap();
+        assert!(aborted_saying(&ending, "exception", "before 2001"), "{ending:?}");
     }
 }

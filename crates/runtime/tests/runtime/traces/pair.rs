@@ -119,7 +119,10 @@ pub(super) struct Pair {
 impl Pair {
     pub(super) fn new(bundle: &Bundle) -> Self {
         // What is computed is compared, and not how fast.
-        let limits = Limits { cpu_ms: 20_000, load_cpu_ms: 60_000, ..Limits::default() };
+        // Generated programs run at early times, so that their small numbers are deadlines.
+        let early_times = leaseflow_runtime::EarlyTimes::RefusedUnlessNowIsEarly;
+        let limits =
+            Limits { cpu_ms: 20_000, load_cpu_ms: 60_000, early_times, ..Limits::default() };
         let mut sandboxes = [(); 2].map(|()| Sandbox::load(bundle, limits).unwrap());
         let traces = Sandbox::trace(&mut sandboxes[1..], UNCHECKED).unwrap();
         let [plain, traced] = sandboxes;

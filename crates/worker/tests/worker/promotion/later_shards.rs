@@ -20,7 +20,7 @@ export const pay = workflow({
     while (number--) {
       tx.put(`paid:${number}`, 1);
       tx.emit(`topic-${number}`, number);
-      tx.schedule("ring", number, { atMs: 0 });
+      tx.schedule("ring", number, { atMs: 1e12 });
     }
   },
 });
