@@ -35,7 +35,7 @@ An independent check of about 110 packages found two more that are harmless, `im
 
 **Why rehearsals went.** They compared calls by position, so a memoized read, which the second turn skips, looked like a counter, and 49 sound payments in 50 were aborted. Comparing by name would have mended that, but not the rest. `rank:${++place}` and `order:7:line:${++line}`, written again on purpose, make the very calls that `receipt:${++last}` does by mistake, and the manual promises that each run starts afresh. So no check of a run can be free of false alarms, and each one aborts a payment of a stored deployment and uses up its id. Writing the calls down also cost a short interpreted run a fifth more time.
 
-A false alarm at deploy costs one line of `allowAtLoad`, and stored deployments never meet it. One is known: a package of Snowflake ids that is used only to take ids apart. A plain counter, and a Snowflake that multiplies or joins strings, still repeat in silence.
+A false alarm at deploy costs one line of `allowAtLoad`, and stored deployments never meet it. One is known: a package of Snowflake ids that is used only to take ids apart. In a package, a plain counter, and a Snowflake that multiplies or joins strings, still repeat in silence. In the project's own files [they fail the deploy](bugs/r3-6-plain-counter-repeats.md).
 
 ## `crypto`
 

@@ -406,6 +406,8 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [A stream of smaller requests kept every larger one from being parsed](r2-new-smaller-requests-starve-larger.md)
 - [Some slips with times still pass](r2-new-some-slips-with-times-pass.md)
 - [A length in place of a deadline deleted the key](r3-5-length-deletes-the-key.md)
+- [A plain counter gave every run the same id](r3-6-plain-counter-repeats.md)
+- [Three things ran otherwise than by `tsc` and Node](r3-12-not-as-tsc.md)
 - [The testbed hid a timer's exception](r3-15-testbed-hides-a-timers-exception.md)
 - [Projects that ran rightly were refused](r2-new-sound-projects-are-refused.md)
 - [Once clocks had been ahead, PostgreSQL's view had null for keys with deadlines](r2-new-sql-view-hides-sheltered-values.md)

@@ -6,8 +6,8 @@
 
 **Cause.** Every run starts from the state that the module had at load, so the counter gives each the same numbers.
 
-**Fix.** A deploy fails for a generator of Snowflake's shape, and for a key that is only a `uniqueId`. A plain counter is still open. [What packages expect](../what-packages-expect.md#counters) has the attempt to catch it as it runs, and why none can be right.
+**Fix.** A deploy fails for a generator of Snowflake's shape, and for a key that is only a `uniqueId`. A plain counter [was mended later](r3-6-plain-counter-repeats.md). [What packages expect](../what-packages-expect.md#counters) has the attempt to catch it as it runs, and why none can be right.
 
 **Cost.** A harmless use of either shape needs `allowAtLoad`.
 
-**Tests.** Those of `tests/runtime/repeats.rs`. `an_id_from_a_plain_counter_replaces_nothing` is expected to fail.
+**Tests.** Those of `tests/runtime/repeats.rs`.

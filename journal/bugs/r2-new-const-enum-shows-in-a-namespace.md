@@ -12,4 +12,6 @@ A proxy cannot tell the two reads apart. Respelling the written ones was weighed
 
 **Cost.** Traces leave such a namespace to the interpreter.
 
-**Tests.** `a_namespace_lists_no_const_enum_that_tsc_erases` and `an_erased_const_enum_is_not_found_by_its_name`. `an_erased_const_enum_is_not_read_by_a_computed_name` is expected to fail.
+**Tests.** `a_namespace_lists_no_const_enum_that_tsc_erases` and `an_erased_const_enum_is_not_found_by_its_name`.
+
+**Since.** What this left open [is now refused](r3-12-not-as-tsc.md), and that entry has the present tests.

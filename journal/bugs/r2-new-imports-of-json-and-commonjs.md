@@ -12,4 +12,6 @@ Two ways to mend that were weighed and not built. A setter on `exports` that ren
 
 **Cost.** One more read of a property for each such use.
 
-**Tests.** `a_namespace_of_json_has_its_members` and `an_import_from_commonjs_is_read_at_each_use_where_tsc_would`. `a_name_of_commonjs_that_is_exported_again_is_read_at_each_use` is expected to fail.
+**Tests.** `a_namespace_of_json_has_its_members` and `an_import_from_commonjs_is_read_at_each_use_where_tsc_would`.
+
+**Since.** What this left open [is now refused](r3-12-not-as-tsc.md), and that entry has the present tests.

@@ -12,4 +12,6 @@ A package's computed `require` still throws. To refuse it, or to end the run, wo
 
 **Cost.** Some sound orders are refused, since effects are judged from syntax.
 
-**Tests.** `a_required_module_runs_when_node_would_run_it_or_fails_the_deploy` and `a_require_that_could_only_throw_fails_the_deploy`. `a_package_does_not_do_without_a_file_whose_name_it_computes` is expected to fail.
+**Tests.** `a_required_module_runs_when_node_would_run_it_or_fails_the_deploy` and `a_require_that_could_only_throw_fails_the_deploy`.
+
+**Since.** What this left open [is now refused](r3-12-not-as-tsc.md), and that entry has the present tests.

@@ -51,7 +51,11 @@ test("a timer runs under its first id and time, and can be cancelled", patient, 
 });
 
 test("a timer cannot have the id of the run that sets it", patient, async () => {
-  const timer = { name: "increment", args: { keys: ["never"] }, options: { atMs: 1e12, id: "own" } };
+  const timer = {
+    name: "increment",
+    args: { keys: ["never"] },
+    options: { atMs: 1e12, id: "own" },
+  };
   const refusal = { code: "exception", message: /own id/ };
   await assert.rejects(one.run("later", timer, { id: "own" }), refusal);
 });

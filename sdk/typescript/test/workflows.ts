@@ -30,12 +30,14 @@ export const decline = workflow({
   },
 });
 
-let runs = 0;
+let hasRun = false;
 
 export const observe = workflow({
   run(tx) {
     console.log("observing", { now: tx.now });
-    return { now: tx.now, runs: ++runs, random: Math.random() };
+    const runs = hasRun ? 2 : 1;
+    hasRun = true;
+    return { now: tx.now, runs, random: Math.random() };
   },
 });
 

@@ -17,9 +17,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::Value as Json;
 
+use super::ids;
 use super::unit::{Format, Unit, Units, by_name};
 use super::usage::EVERY_NAME;
-use crate::bundle::{BUILT_IN_MODULE, COMMONJS_BODY, Module, PACKAGES};
+use crate::bundle::{BUILT_IN_MODULE, COMMONJS_BODY, Module, PACKAGES, owner_of};
 
 /// The export of a facade that stands for the file's namespace.
 pub(super) const NAMESPACE: &str = "__namespace";
@@ -40,14 +41,38 @@ const MIRROR: &str = "function __mirror(object, all, names, read) {
   return object;
 }";
 
-/// The modules in the same order, and then the facades.
+/// The name and the specifier of the module that answers a `require` of a computed name.
+const MISSES: &str = "leaseflow:require";
+
+/// Node may find the file of a computed name, and a `catch` would go on without it. So such a
+/// `require` ends the run. At load `abort` only throws, and the entry's last line fails instead.
+fn misses() -> Module {
+    let of_node = Json::from(nodejs_built_in_modules::BUILTINS);
+    let code = format!(
+        r#"import {{ abort }} from "{BUILT_IN_MODULE}";
+var missed;
+export function miss(name, owner) {{
+  if (typeof name !== "string" || name.startsWith("node:") || {of_node}.includes(name)) return;
+  const why = `${{owner}} requires "${{name}}" by a computed name, so that is not in the deployment; import it by name. Or, if doing without it is harmless, import allowAtLoad from "leaseflow" and call allowAtLoad("${{owner}}")`;
+  try {{ abort("exception", why); }} catch {{ missed ??= why; }}
+  throw new Error(why);
+}}
+export function check() {{
+  if (missed) throw new Error(missed);
+}}"#
+    );
+    Module { name: MISSES.to_owned(), code, ..Module::default() }
+}
+
+/// The modules in the same order, and then those that are made for them.
 pub(super) fn link(units: &[Unit]) -> Vec<Module> {
     let by_name = by_name(units);
     let mut facades = Vec::new();
     let copied = copied_names(units, &by_name);
+    let allowed = ids::allowed(units);
     let link_one = |unit: &Unit| {
         if unit.format == Format::CommonJs {
-            let mut module = wrap(unit, &by_name);
+            let mut module = wrap(unit, &by_name, allowed.contains(owner_of(&unit.module.name)));
             module.code.extend(copied.get(&*module.name).map(|it| import_function(unit, it)));
             if module.code.contains("__mirror(") {
                 module.code += MIRROR;
@@ -64,7 +89,12 @@ pub(super) fn link(units: &[Unit]) -> Vec<Module> {
         }
         module
     };
-    let modules: Vec<Module> = units.iter().map(link_one).collect();
+    let mut modules: Vec<Module> = units.iter().map(link_one).collect();
+    if modules.iter().any(|it| it.imports.contains_key(MISSES)) {
+        modules[0].imports.insert(MISSES.to_owned(), MISSES.to_owned());
+        modules[0].code += &format!(";import {{ check as __check }} from '{MISSES}'; __check();");
+        modules.push(misses());
+    }
     [modules, facades].concat()
 }
 
@@ -147,7 +177,8 @@ export function __import() {{
     )
 }
 
-fn wrap(unit: &Unit, by_name: &Units<'_>) -> Module {
+/// With `may_do_without`, every `require` of what is not in the deployment only throws.
+fn wrap(unit: &Unit, by_name: &Units<'_>, may_do_without: bool) -> Module {
     let mut module = unit.module.clone();
     let (mut imports, mut cases) = (String::new(), String::new());
     let mut seen = BTreeSet::new();
@@ -161,11 +192,20 @@ fn wrap(unit: &Unit, by_name: &Units<'_>) -> Module {
                 format!("__marked{number} ??= __mark(__{number})")
             }
             None if specifier == BUILT_IN_MODULE => format!("__{number}"),
-            None => continue,
+            // It was looked for, and Node would throw too, unless it is one of Node's own.
+            None => {
+                cases += &format!("case {}: break;", Json::from(specifier.as_str()));
+                continue;
+            }
         };
         let specifier = Json::from(specifier.as_str());
         imports += &format!("import * as __{number} from {specifier};");
         cases += &format!("case {specifier}: return {exports};");
+    }
+    if !may_do_without {
+        module.imports.insert(MISSES.to_owned(), MISSES.to_owned());
+        imports += &format!("import {{ miss as __miss }} from '{MISSES}';");
+        cases += &format!("default: __miss(name, {});", Json::from(owner_of(&module.name)));
     }
     if cases.contains("__mark(") {
         // As in Node, so that code which was compiled from `import` finds the default export.
@@ -195,7 +235,7 @@ export function __load() {{
 }
 
 /// The names that a CommonJS file exports, as far as syntax shows.
-fn exported_names<'a>(unit: &'a Unit, by_name: &Units<'a>) -> BTreeSet<String> {
+pub(super) fn exported_names<'a>(unit: &'a Unit, by_name: &Units<'a>) -> BTreeSet<String> {
     let (mut names, mut seen, mut left) = (BTreeSet::new(), BTreeSet::new(), vec![unit]);
     while let Some(Unit { module, usage, .. }) = left.pop() {
         names.extend(usage.exported.iter().cloned());

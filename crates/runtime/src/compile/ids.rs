@@ -1,11 +1,13 @@
 //! Finding ids that are meant to be unique, and that every run would make again.
 //!
-//! A counter in a variable starts again in every run, and a program may count on that. So only two
-//! shapes, which say what their author meant, are refused: Snowflake's, and a key that is lodash's
+//! A counter in a variable starts again in every run. In the project's own files, `counters` finds
+//! any that outlives its function. Packages count for their caches too, so there only two shapes,
+//! which say what their author meant, are refused: Snowflake's, and a key that is lodash's
 //! `uniqueId` alone. `journal/what-packages-expect.md` has why no run is failed instead.
 
 use std::collections::{BTreeSet, HashSet};
 use std::mem;
+use std::path::Path;
 
 use oxc::ast::AstKind;
 use oxc::ast::ast::{
@@ -15,6 +17,8 @@ use oxc::ast_visit::Visit;
 use oxc::semantic::{Scoping, SymbolId};
 use oxc::span::{GetSpan, Span};
 
+use super::counters::{self, Counters};
+use super::is_in_package;
 use super::order::Place;
 use super::unit::Unit;
 use crate::bundle::owner_of;
@@ -29,31 +33,46 @@ pub(super) struct Ids {
     repeating: Option<u32>,
     /// What it passes to `allowAtLoad`.
     allowed: Vec<String>,
+    counters: Counters,
 }
 
 impl Ids {
     /// For a program that has been transformed.
-    pub(super) fn of(program: &Program<'_>, scoping: &Scoping) -> Self {
+    pub(super) fn of(program: &Program<'_>, scoping: &Scoping, file: &Path) -> Self {
         let mut snowflakes = Snowflakes { source: program.source_text, ..Snowflakes::default() };
         snowflakes.visit_program(program);
-        let ids = Self { repeating: snowflakes.found, allowed: Vec::new() };
+        let counters = match is_in_package(file) {
+            true => Counters::default(),
+            false => Counters::of(program, scoping, &file.to_string_lossy()),
+        };
+        let ids = Self { repeating: snowflakes.found, allowed: Vec::new(), counters };
         let mut calls = Calls { scoping, has_lodash: false, counted: HashSet::new(), ids };
         calls.visit_program(program);
         calls.ids
     }
 }
 
+/// The packages and files that any file passes to `allowAtLoad`.
+pub(super) fn allowed(units: &[Unit]) -> BTreeSet<&str> {
+    units.iter().flat_map(|it| &it.ids.allowed).map(String::as_str).collect()
+}
+
 /// The first that is not allowed, and what to say of it.
 pub(super) fn repeating(units: &[Unit]) -> Option<(Place, String)> {
-    let allowed: Vec<_> = units.iter().flat_map(|it| &it.ids.allowed).collect();
-    units.iter().enumerate().find_map(|(number, unit)| {
-        let (at, owner) = (unit.ids.repeating?, owner_of(&unit.module.name));
+    let allowed = allowed(units);
+    let counters = counters::lasting(&Vec::from_iter(units.iter().map(|it| &it.ids.counters)));
+    units.iter().zip(counters).enumerate().find_map(|(number, (unit, counter))| {
+        let (at, what) = match unit.ids.repeating {
+            Some(at) => (at, "this id comes from a counter in a variable"),
+            None => (counter?, "this counter outlives its function"),
+        };
+        let owner = owner_of(&unit.module.name);
         let message = format!(
-            "this id comes from a counter in a variable. Every run starts that counter again, so \
-             it would repeat. Use crypto.randomUUID(), or keep the counter in a key. Or, if it is \
+            "{what}. Every run starts that counter again, so ids made from it would repeat. Use \
+             crypto.randomUUID(), or keep the counter in a key or inside `run`. Or, if it is \
              harmless, import allowAtLoad from \"leaseflow\" and call allowAtLoad({owner:?})"
         );
-        allowed.iter().all(|it| *it != owner).then_some(((number, at), message))
+        (!allowed.contains(owner)).then_some(((number, at), message))
     })
 }
 

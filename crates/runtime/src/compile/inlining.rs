@@ -71,9 +71,17 @@ impl Enums {
         Self(exports)
     }
 
+    /// The specifier of each export that comes from another file, and its name there.
+    pub(super) fn passed_on(&self) -> impl Iterator<Item = (&String, &String)> {
+        self.0.values().filter_map(|it| match it {
+            Export::PassedOn(specifier, name) => Some((specifier, name)),
+            Export::ConstEnum(_) => None,
+        })
+    }
+
     /// Whether it exports what another file has under this name.
     pub(super) fn passes_on(&self, name: &str) -> bool {
-        self.0.values().any(|it| matches!(it, Export::PassedOn(_, theirs) if theirs == name))
+        self.passed_on().any(|(_, theirs)| theirs == name)
     }
 }
 

@@ -7,6 +7,7 @@ mod adapt;
 mod classes;
 mod commonjs;
 mod constants;
+mod counters;
 mod defaults;
 mod effects;
 mod enums;
@@ -18,6 +19,7 @@ mod live;
 mod lookup;
 mod namespaces;
 mod order;
+mod reexports;
 mod requires;
 mod resolve;
 mod settings;
@@ -38,6 +40,7 @@ use self::commonjs::NAMESPACE_SUFFIX;
 pub use self::flaw::CompileError;
 use self::flaw::Flaw;
 use self::lookup::{Builds, Rules};
+use self::order::Place;
 use self::resolve::Resolver;
 use self::settings::Settings;
 use self::transpile::Imported;
@@ -61,15 +64,21 @@ pub fn compile(entry: &Path) -> Result<Bundle, CompileError> {
         }
     };
     sources.extend(resolver.tsconfigs());
+    let refusal = |((number, offset), message): (Place, String)| {
+        let line = read(&sources[number]).ok().map(|text| transpile::line_at(&text, offset));
+        Err(Flaw { line, message }.in_file(&sources[number], &sources))
+    };
+    if let Some(found) = namespaces::with_erased_enum(&units).or_else(|| reexports::stale(&units)) {
+        return refusal(found);
+    }
     let (dropped, enums) = inlining::inline(&units);
     for stand_in in enums.into_iter().chain(namespaces::stand_ins(&units)) {
         let added = catching_panics(|| add_stand_in(&stand_in, &mut units));
         added.map_err(|flaw| flaw.in_file(&sources[stand_in.importer], &sources))?;
     }
     let misplaced = order::misplaced(&units, &dropped).map(|(place, why)| (place, why.to_owned()));
-    if let Some(((number, offset), message)) = misplaced.or_else(|| ids::repeating(&units)) {
-        let line = read(&sources[number]).ok().map(|text| transpile::line_at(&text, offset));
-        return Err(Flaw { line, message }.in_file(&sources[number], &sources));
+    if let Some(found) = misplaced.or_else(|| ids::repeating(&units)) {
+        return refusal(found);
     }
     let bundle = Bundle { modules: commonjs::link(&units), sources }.marked_as_new();
     if bundle.encode().len() > DEPLOYMENT_BYTES_MAX {

@@ -11,6 +11,7 @@ use serde_json::Value as Json;
 
 use super::commonjs::{NAMESPACE, NAMESPACE_SUFFIX};
 use super::inlining;
+use super::order::Place;
 use super::unit::{Format, StandIn, Unit, Units, by_name};
 
 enum Export {
@@ -118,7 +119,7 @@ pub(super) fn stand_ins(units: &[Unit]) -> Vec<StandIn> {
                     vec![(format!("export {{ default as {NAMESPACE} }} from 'file';"), false)]
                 }
                 Format::Json => vec![(JSON_MAKER.to_owned(), true), (own, false)],
-                Format::Module => vec![(maker(&all, unit, specifier), true), (own, false)],
+                Format::Module => vec![(maker(&all, imported), true), (own, false)],
             };
             for (mut text, is_shared) in texts {
                 if imported.format == Format::Json || imported.loading.exports.has_own("default") {
@@ -137,30 +138,43 @@ export function make() {
   return made ??= Object.assign(Object.defineProperties({}, Object.getOwnPropertyDescriptors(Object(all))), { default: all });
 }";
 
-/// An erased enum is no member, but is still given, since `all.Kind.Card` reads the same object.
-fn maker<'a>(units: &Units<'a>, importer: &'a Unit, specifier: &'a String) -> String {
-    let imported = units[importer.module.imports[specifier].as_str()];
-    let erased = names_in_order(units, imported, |_| true).into_iter().filter(|name| {
-        imported.loading.erases_enums && inlining::find(units, importer, specifier, name).is_some()
-    });
-    let erased = Json::from_iter(erased.map(String::as_str));
+fn maker<'a>(units: &Units<'a>, imported: &'a Unit) -> String {
+    if !imported.loading.is_in_place {
+        return "import * as all from 'file'; export function make() { return all; }".to_owned();
+    }
     let order = names_in_order(units, imported, |it| it.loading.is_in_place);
     let order = Json::from_iter(order.into_iter().map(String::as_str));
-    let is_true = !imported.loading.is_in_place;
     format!(
         "import * as all from 'file';
 var made;
 export function make() {{
   if (made) return made;
-  const erased = {erased};
-  if ({is_true} && !erased.length) return all;
-  made = {is_true} ? Object.create(null, {{ [Symbol.toStringTag]: {{ value: 'Module' }} }}) : {{}};
+  made = {{}};
   const left = new Set(Object.getOwnPropertyNames(all));
-  for (const name of [...{order}, ...left]) if (left.delete(name) && !erased.includes(name)) {{
+  for (const name of [...{order}, ...left]) if (left.delete(name)) {{
     Object.defineProperty(made, name, {{ get: () => all[name], enumerable: true }});
   }}
-  const get = (object, name) => (erased.includes(name) ? all : object)[name];
-  return made = erased.length ? new Proxy(made, {{ get }}) : made;
+  return made;
 }}"
     )
+}
+
+/// The first import of a whole namespace that has a `const enum` which `tsc` erases, and what to
+/// say of it. Here that enum is a member, since `all.Kind.Card` reads it from the same object.
+pub(super) fn with_erased_enum(units: &[Unit]) -> Option<(Place, String)> {
+    let all = by_name(units);
+    units.iter().enumerate().find_map(|(number, unit)| {
+        unit.usage.specifiers.iter().find_map(|(specifier, at)| {
+            let plain = specifier.trim_end_matches(NAMESPACE_SUFFIX);
+            let is_whole = unit.format == Format::CommonJs || unit.loading.wholes.contains(plain);
+            let imported = all[unit.module.imports.get(specifier).filter(|_| is_whole)?.as_str()];
+            let mut names = names_in_order(&all, imported, |it| it.loading.erases_enums).into_iter();
+            let name = names.find(|it| inlining::find(&all, unit, specifier, it).is_some())?;
+            let message = format!(
+                "the namespace of \"{plain}\" is used as a whole, and tsc would leave the const enum \
+                 {name} out of it; set isolatedModules in tsconfig.json, or import each name by itself"
+            );
+            Some(((number, *at), message))
+        })
+    })
 }

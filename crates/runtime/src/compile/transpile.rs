@@ -23,11 +23,12 @@ use super::ids::Ids;
 use super::imports::Needs;
 use super::inlining::Enums;
 use super::namespaces::Exports;
+use super::reexports::Assignments;
 use super::requires::Requires;
 use super::settings::{Fields, Settings};
 use super::unit::{Format, Loading};
 use super::usage::Usage;
-use super::{classes, defaults, enums, imports, is_in_package, live, typescript};
+use super::{classes, defaults, enums, imports, live, typescript};
 use crate::bundle::{BUILT_IN_MODULE, Origin};
 use crate::isolate::Stack;
 
@@ -150,7 +151,7 @@ fn script_module(
     check(text, &analysed.diagnostics)?;
     let scoping = analysed.semantic.into_scoping();
     let scoping = enums::evaluate(&allocator, &mut program, scoping);
-    check(text, &typescript::check(&program, &scoping))?;
+    check(text, &typescript::check(&program, &scoping, settings.erases_enums))?;
     let constants = Uses::of(&program, &scoping);
     check(text, &constants.flaws)?;
 
@@ -183,7 +184,7 @@ fn script_module(
     classes::assign_after_super(&mut program);
     // The transformer leaves identifiers that its own scoping does not know.
     let scoping = SemanticBuilder::new().build(&program).semantic.into_scoping();
-    let (exports, ids) = (Exports::of(&program, &scoping), Ids::of(&program, &scoping));
+    let (exports, ids) = (Exports::of(&program, &scoping), Ids::of(&program, &scoping, file));
     let Needs { names: mut droppable, wholes } = Needs::of(&program, &scoping);
     droppable.retain(|_, names| {
         let is_preserved = settings.preserves_enums && names.iter().any(|it| enums.passes_on(it));
@@ -196,6 +197,8 @@ fn script_module(
     };
     let loading = Loading {
         requires,
+        assignments: Assignments::of(&program, &scoping),
+        wholes: wholes.clone(),
         has_bare_namespaces: settings.has_bare_namespaces && !defaults::is_read(&program),
         is_in_place: settings.emits_commonjs,
         droppable,
@@ -229,7 +232,7 @@ fn respell<'a>(
     let is_made = |specifier: &str, has_attributes: bool| match (imported.format)(specifier) {
         // Only with those does Node import it, and give it nothing but a default.
         Some(Format::Json) => !has_attributes,
-        Some(Format::Module) if settings.emits_commonjs || settings.erases_enums => {
+        Some(Format::Module) if settings.emits_commonjs => {
             wholes.contains(specifier) && !(imported.is_package)(specifier)
         }
         format => format == Some(Format::CommonJs),

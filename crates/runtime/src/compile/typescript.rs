@@ -16,9 +16,9 @@ use oxc::semantic::{Scoping, SymbolId};
 use oxc::span::Span;
 
 /// For a program that has not been transformed.
-pub(super) fn check(program: &Program<'_>, scoping: &Scoping) -> Diagnostics {
+pub(super) fn check(program: &Program<'_>, scoping: &Scoping, erases_enums: bool) -> Diagnostics {
     let (exports, open, hidden_member, flaws) = Default::default();
-    let mut checker = Checker { scoping, exports, open, hidden_member, flaws };
+    let mut checker = Checker { scoping, erases_enums, exports, open, hidden_member, flaws };
     checker.collect("", &program.body);
     checker.visit_program(program);
     checker.flaws
@@ -26,6 +26,7 @@ pub(super) fn check(program: &Program<'_>, scoping: &Scoping) -> Diagnostics {
 
 struct Checker<'a> {
     scoping: &'a Scoping,
+    erases_enums: bool,
     /// The full name of each value that a namespace exports.
     exports: BTreeSet<String>,
     /// The full name and the extent of each block around this point, outermost first.
@@ -52,6 +53,16 @@ impl Checker<'_> {
                     for id in patterns.flat_map(|it| it.get_binding_identifiers()) {
                         self.add(prefix, id.symbol_id(), id.span);
                     }
+                }
+                Some(Declaration::TSEnumDeclaration(it))
+                    if it.r#const && self.erases_enums && is_exported && !prefix.is_empty() =>
+                {
+                    let message = format!(
+                        "tsc would leave the const enum {prefix}{} out of its namespace, and here \
+                         it would be a member; set isolatedModules in tsconfig.json, or remove `const`",
+                        it.id.name
+                    );
+                    self.refuse(it.id.span, message);
                 }
                 Some(other) if is_exported => {
                     other.id().into_iter().for_each(|id| self.add(prefix, id.symbol_id(), id.span));

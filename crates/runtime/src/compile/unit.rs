@@ -7,6 +7,7 @@ use super::effects::Effects;
 use super::ids::Ids;
 use super::inlining::Enums;
 use super::namespaces::Exports;
+use super::reexports::Assignments;
 use super::requires::Requires;
 use super::usage::Usage;
 use crate::bundle::Module;
@@ -50,6 +51,9 @@ pub(super) struct Loading {
     pub exports: Exports,
     pub effects: Effects,
     pub requires: Requires,
+    pub assignments: Assignments,
+    /// The specifiers whose namespace it uses as a whole.
+    pub wholes: BTreeSet<String>,
 }
 
 /// A module that an importer gets in place of a file.

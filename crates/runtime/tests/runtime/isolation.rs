@@ -33,7 +33,7 @@ const SPIES: &str = "
 
 #[test]
 fn however_a_call_ends_the_next_starts_afresh() {
-    let mut sandbox = load(SPIES);
+    let mut sandbox = load_counting(SPIES);
     for workflow in sandbox.workflows() {
         run(&mut sandbox, &workflow);
         assert_eq!(declared(&mut sandbox, "look", "null"), ["clean"], "after {workflow}");
@@ -43,7 +43,7 @@ fn however_a_call_ends_the_next_starts_afresh() {
 
 #[test]
 fn that_holds_while_pages_are_cooled_and_warmed_again() {
-    let mut sandbox = load(SPIES);
+    let mut sandbox = load_counting(SPIES);
     for _ in 0..10_000 {
         assert_eq!(run(&mut sandbox, "look"), committed(r#""clean""#));
     }
@@ -56,7 +56,7 @@ fn that_holds_for_a_call_that_writes_more_pages_than_are_tracked() {
         for (let at = 0; at < table.length; at += 4000) seen += table[at]++;
         return seen",
     );
-    let mut sandbox = load(&format!("const table = new Uint8Array(8 << 20); {main}"));
+    let mut sandbox = load_counting(&format!("const table = new Uint8Array(8 << 20); {main}"));
     for _ in 0..3 {
         assert_eq!(run(&mut sandbox, "main"), committed("0"));
     }
@@ -73,7 +73,7 @@ fn what_the_module_made_survives_being_changed_dropped_and_collected() {
         for (let i = 0; i < 300; i++) { const o = [new ArrayBuffer(50000), 'xx'.repeat(i)]; o.push(o) }
         return [late, shared, twin, globalThis.name99.kept.name0.kept.late === late]",
     );
-    let mut sandbox = load(&format!(
+    let mut sandbox = load_counting(&format!(
         "let kept = {{ text: 'ab'.repeat(3), steps: (function* () {{ yield 7 }})() }};
         kept.self = kept;
         const shared = {{ a: 1, b: 2 }}, twin = {{ a: 3, b: 4 }}; {main}"
@@ -86,7 +86,7 @@ fn what_the_module_made_survives_being_changed_dropped_and_collected() {
 
 #[test]
 fn fresh_memory_holds_nothing_from_an_earlier_call() {
-    let mut sandbox = load(&main_with(
+    let mut sandbox = load_counting(&main_with(
         "const bytes = new Uint8Array(10000), seen = bytes.some(Boolean);
         bytes.fill(1);
         return seen",
@@ -98,7 +98,7 @@ fn fresh_memory_holds_nothing_from_an_earlier_call() {
 
 #[test]
 fn sandboxes_share_threads_and_move_between_them() {
-    let bundle = bundle(SPIES);
+    let bundle = bundle(&format!("{ALLOWANCE} {SPIES}"));
     thread::scope(|scope| {
         for _ in 0..4 {
             let mut pair = [(); 2].map(|()| Sandbox::load(&bundle, Limits::default()).unwrap());

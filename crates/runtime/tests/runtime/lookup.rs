@@ -1,10 +1,13 @@
 //! `import` and `require` load the files that Node would, when it would, or the deploy fails.
 
+use leaseflow_protocol::workflow::Ending;
+use leaseflow_runtime::{Limits, Sandbox};
 use serde_json::{Value as Json, json};
 
 use crate::settings::{COMMONJS, assert_as_tsc, project, tsconfig};
+use crate::support::*;
 
-fn result_of(options: &str, files: &[(&str, &str)]) -> Result<Json, String> {
+pub(crate) fn result_of(options: &str, files: &[(&str, &str)]) -> Result<Json, String> {
     let project = project(files);
     project.write("tsconfig.json", &tsconfig(options));
     project.in_sandbox(files[0].0)
@@ -99,15 +102,49 @@ fn a_require_that_could_only_throw_fails_the_deploy() {
     assert_refused("setup.ts", in_module, "use `import`");
 }
 
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_package_does_not_do_without_a_file_whose_name_it_computes() {
+/// A workflow's ending, or why it cannot be deployed, beside a package with this text.
+fn with_package(text: &str, top_level: &str) -> Result<Ending, String> {
+    let imports = "import { allowAtLoad } from 'leaseflow'; import it from 'it';";
+    let main = format!("{IMPORT} {imports} {top_level}; {}", main_with("return it.find()"));
     let files = [
-        ("main.ts", "export { result } from 'it'"),
-        ("node_modules/it/index.js", CAUGHT),
+        ("main.ts", &*main),
+        ("node_modules/it/index.js", text),
         ("node_modules/it/rates.js", RATES[0].1),
+        ("node_modules/rates/index.js", RATES[0].1),
     ];
-    assert_ne!(result_of(COMMONJS, &files), Ok(json!(0)), "known issue");
+    let sandbox = Sandbox::load(&compile_files(&files).unwrap(), Limits::default());
+    Ok(run(&mut sandbox.map_err(|it| it.to_string())?, "main"))
+}
+
+fn trying(call: &str) -> String {
+    format!("exports.find = () => {{ try {{ return {call} }} catch {{ return 0 }} }}")
+}
+
+#[test]
+fn a_package_does_not_do_without_a_file_whose_name_it_computes() {
+    let remedy = r#"allowAtLoad("it")"#;
+    for call in [
+        "require('./rat' + 'es')",
+        "require(`../it/${'rates'}.js`)",
+        "require('rat' + 'es')",
+        "[require][0]('./rates')",
+        "eval('require')('./rates')",
+    ] {
+        let ending = with_package(&trying(call), "").unwrap();
+        assert!(aborted_saying(&ending, "exception", remedy), "{call}: {ending:?}");
+        let at_load = with_package(&trying(call), "it.find()").expect_err(call);
+        assert!(at_load.contains(remedy), "{call}: {at_load}");
+        let allowed = with_package(&trying(call), &format!("it.find(); {remedy}"));
+        assert_eq!(allowed, Ok(committed("0")), "{call}");
+    }
+}
+
+#[test]
+fn a_package_may_try_for_what_node_has_built_in_or_lacks_too() {
+    for name in ["'fs'", "'cry' + 'pto'", "'node:' + 'test'", "'./absent'", "'absent'", "void 0"] {
+        let ending = with_package(&trying(&format!("require({name})")), "it.find()");
+        assert_eq!(ending, Ok(committed("0")), "{name}");
+    }
 }
 
 #[test]

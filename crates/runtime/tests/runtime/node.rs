@@ -8,7 +8,7 @@ use leaseflow_protocol::workflow::Ending;
 use leaseflow_runtime::{Limits, Sandbox};
 
 use crate::generated::Code;
-use crate::support::{IMPORT, compile_files, run};
+use crate::support::{ALLOWANCE, IMPORT, compile_files, run};
 
 /// Has `log`, and `trace`, which runs a program and gives what each of its statements logged.
 pub(crate) const HARNESS: &str = include_str!("node.js");
@@ -68,7 +68,7 @@ fn in_sandbox(preamble: &str, programs: &[Program]) -> Vec<Result<Trace, String>
     });
     // What is computed is compared, and not how fast.
     let limits = Limits { cpu_ms: 20_000, load_cpu_ms: 60_000, ..Limits::default() };
-    let source = format!("{IMPORT}{HARNESS}{}", workflows.collect::<String>());
+    let source = format!("{IMPORT}{ALLOWANCE}{HARNESS}{}", workflows.collect::<String>());
     let bundle = compile_files(&[("main.ts", &source)]).unwrap_or_else(|error| {
         panic!("{error}: {:?}", error.line.and_then(|line| source.lines().nth(line as usize - 1)))
     });

@@ -35,7 +35,19 @@ impl Project {
 
     /// What a file exports as `result`, or why it cannot be deployed.
     pub(crate) fn in_sandbox(&self, file: &str) -> Result<Json, String> {
+        self.in_sandbox_allowing(file, &[])
+    }
+
+    /// The same, if these files count on purpose.
+    pub(crate) fn in_sandbox_allowing(
+        &self,
+        file: &str,
+        counting: &[&str],
+    ) -> Result<Json, String> {
+        let allow = |it| format!("allowAtLoad('{it}');");
+        let allowances: String = counting.iter().map(allow).collect();
         let main = main_with("return result");
+        let main = format!("import {{ allowAtLoad }} from 'leaseflow'; {allowances} {main}");
         self.write("entry.mjs", &format!("{IMPORT} import {{ result }} from './{file}'; {main}"));
         let bundle = compile(&self.0.path().join("entry.mjs")).map_err(|it| it.to_string())?;
         let limits = Limits { load_cpu_ms: 60_000, ..Limits::default() };

@@ -1,4 +1,5 @@
-//! Ids that are meant to be unique, and would repeat, fail the deploy. Other counters are let be.
+//! Ids that are meant to be unique, and would repeat, fail the deploy. So does any counter of
+//! the project's own that outlives its function.
 
 use leaseflow_protocol::workflow::Runner;
 
@@ -66,8 +67,14 @@ fn keys_after_runs(top_level: &str, body: &str) -> usize {
 #[test]
 fn a_run_may_count_on_starting_afresh() {
     for (top_level, body) in [
-        ("let line = 0", "for (const n of [1, 2]) tx.put(`order:${a}:line:${++line}`, n)"),
-        ("let place = 0", "for (const name of 'ab') tx.put(`rank:${++place}`, name)"),
+        (
+            &*format!("{ALLOWANCE} let line = 0"),
+            "for (const n of [1, 2]) tx.put(`order:${a}:line:${++line}`, n)",
+        ),
+        (
+            &format!("{ALLOWANCE} let place = 0"),
+            "for (const name of 'ab') tx.put(`rank:${++place}`, name)",
+        ),
         ("let memo", "memo ??= tx.get('tariff') ?? 1; tx.put('rider', 1); tx.put('driver', 1)"),
         ("const sides = ['a', 'b']", "for (const side of sides.reverse()) tx.put(side, 1)"),
     ] {
@@ -75,10 +82,81 @@ fn a_run_may_count_on_starting_afresh() {
     }
 }
 
-/// Nothing tells this from the ranks above.
+/// Each line is a top level, and after `=>>` the body of a run.
+fn cases(lines: &str) -> impl Iterator<Item = (&str, &str)> {
+    lines.lines().filter_map(|it| it.split_once("=>>"))
+}
+
 #[test]
-#[should_panic(expected = "known issue")]
-fn an_id_from_a_plain_counter_replaces_nothing() {
-    let receipts = keys_after_runs("let last = 0", "tx.put(`receipt:${++last}`, a)");
-    assert_eq!(receipts, 3, "known issue: a receipt was replaced");
+fn a_counter_that_outlives_its_function_fails_the_deploy() {
+    let mut missed = Vec::new();
+    for (top_level, id) in cases(include_str!("counters/lasting.txt")) {
+        let body = format!("tx.put(`receipt:${{{id}}}`, a)");
+        let main = format!("{IMPORT} {top_level}; {}", main_with(&body));
+        let error = compile_files(&[("main.ts", &main)]).err().map(|it| it.to_string());
+        let says_so =
+            |it: String| it.contains("main.ts:1") && it.ends_with(r#"allowAtLoad("main.ts")"#);
+        missed.extend((!error.is_some_and(says_so)).then_some((top_level, id)));
+        assert_eq!(keys_after_runs(&format!("{ALLOWANCE} {top_level}"), &body), 1, "{top_level}");
+    }
+    assert!(missed.is_empty(), "{missed:#?}");
+}
+
+#[test]
+fn a_cache_or_a_count_within_a_run_is_deployed() {
+    let refused = Vec::from_iter(cases(include_str!("counters/passing.txt")).filter_map(
+        |(top_level, body)| {
+            let error = compile_files(&[(
+                "main.ts",
+                &format!("{IMPORT} {top_level}; {}", main_with(body)),
+            )])
+            .err()?;
+            Some((top_level, body, error.to_string()))
+        },
+    ));
+    assert!(refused.is_empty(), "{refused:#?}");
+}
+
+#[test]
+fn a_counter_is_followed_across_files_and_spared_in_a_package() {
+    let factory = "() => { let n = 0; return () => ++n }";
+    for (name, text, top_level) in [
+        (
+            "ids.ts",
+            "export class Ids { n = 0; next() { return ++this.n } }",
+            "import { Ids as Mine } from 'ids'; const ids = new Mine()",
+        ),
+        (
+            "ids.ts",
+            "export default class { n = 0; next() { return ++this.n } }",
+            "import Mine from 'ids'; const ids = new Mine()",
+        ),
+        (
+            "ids.ts",
+            &format!("export const make = {factory}"),
+            "import * as all from 'ids'; const next = all.make()",
+        ),
+        (
+            "ids.ts",
+            &format!("const own = {factory}; export {{ own as make }}"),
+            "import { make } from 'ids'; const next = make()",
+        ),
+        (
+            "ids.ts",
+            "export const bump = (it) => ++it.n",
+            "import { bump as next } from 'ids'; const state = { n: 0 }, id = () => next(state)",
+        ),
+        (
+            "ids.js",
+            &format!("module.exports = {factory}"),
+            "import make from 'ids'; const next = make()",
+        ),
+        ("ids.js", "exports.n = 0; exports.next = () => ++exports.n", "import 'ids'"),
+    ] {
+        let own = top_level.replace("'ids'", "'./ids'");
+        let error = compile_files(&[("main.ts", &own), (name, text)]).expect_err(text).to_string();
+        assert!(error.ends_with(&format!("allowAtLoad({name:?})")), "{error}");
+        let package = format!("node_modules/ids/{}", name.replace("ids", "index"));
+        compile_files(&[("main.ts", top_level), (&package, text)]).expect(text);
+    }
 }

@@ -42,8 +42,7 @@ fn a_timer_is_not_set_with_more_arguments_than_its_workflow_takes() {
         "export const main = workflow({ limits: { argumentsBytes: 10 }, run() {} });
         export const later = workflow({ run(tx, a) { tx.schedule('main', a, { afterMs: 1 }) } });",
     );
-    // This transaction stops a run at any timer that reaches it.
-    assert_eq!(call(&mut sandbox, "later", r#""éé😀""#), Ending::Stopped);
+    assert_eq!(call(&mut sandbox, "later", r#""éé😀""#), committed("null"));
     let timer = call(&mut sandbox, "later", r#""éé😀!""#);
     assert!(aborted_saying(&timer, "exception", "11 bytes is over the limit of 10"), "{timer:?}");
 }
@@ -117,7 +116,7 @@ fn a_definition_that_is_out_of_range_does_not_load() {
 #[test]
 fn what_a_schema_builds_only_after_several_uses_is_built_at_load() {
     for (schemas, uses) in [(1, 20), (3000, 2)] {
-        let mut sandbox = load(&format!(
+        let mut sandbox = load_counting(&format!(
             "{SCHEMA} let built = 0;
             const late = (left, isBuilt) => schema((value) => {{
                 if (left-- <= 0 && typeof value === 'object' && !Array.isArray(value) && !isBuilt) built += isBuilt = 1;
@@ -134,7 +133,7 @@ fn what_a_schema_builds_only_after_several_uses_is_built_at_load() {
 #[test]
 fn a_module_that_has_no_room_to_be_warmed_loads_cold() {
     for hoards in ["kept.push(new ArrayBuffer(20 << 20))", "(function f() { f() })()"] {
-        let mut sandbox = load(&format!(
+        let mut sandbox = load_counting(&format!(
             "{SCHEMA} const kept = [], Hoards = schema(() => {hoards}); {}",
             main_with("return kept.length")
         ));

@@ -86,7 +86,7 @@ fn warming_a_schema_seeds_no_generator() {
 
 #[test]
 fn a_schema_that_draws_a_default_is_still_warmed() {
-    let mut sandbox = load(
+    let mut sandbox = load_counting(
         "let uses = 0;
         const validate = (given) => (uses++, { value: Object.keys(given).length || 'id' in Object(given)
             || typeof given !== 'object' || Array.isArray(given) || Math.random() });

@@ -1,5 +1,6 @@
 //! A namespace is what it would be in `tsc`'s CommonJS.
 
+use crate::lookup::result_of;
 use crate::settings::{COMMONJS, assert_as_tsc};
 
 #[test]
@@ -23,7 +24,7 @@ fn a_namespace_is_one_object_in_every_file_even_in_a_cycle() {
 fn a_default_is_imported_beside_a_namespace() {
     let files = [
         ("fees.ts", "export const tip = 2; export default 7"),
-        ("live.ts", "let n = 1; export { n as default }; export const raise = () => ++n"),
+        ("live.ts", "let n = 1; export { n as default }; export const raise = () => n = 2"),
     ];
     let mains = [
         "import base, * as all from './fees'; export const result = [base, Object.entries(all)]",
@@ -34,34 +35,38 @@ fn a_default_is_imported_beside_a_namespace() {
 
 const ENUMS: [(&str, &str); 2] = [
     ("fees.ts", "export const base = 5; export const enum Kind { Ride = 3 } export enum Side {}"),
-    ("index.ts", "export { Kind as Sort } from './fees'; export * from './fees'"),
+    ("index.ts", "export { Kind as Sort } from './fees.js'; export * from './fees.js'"),
 ];
 
+fn refusal(options: &str, files: &[(&str, &str)], main: &str) -> String {
+    result_of(options, &[&[("main.ts", main)], files].concat()).expect_err(main)
+}
+
 #[test]
-fn a_namespace_lists_no_const_enum_that_tsc_erases() {
-    let mains = [
-        "import * as all from './fees'; export const result = [Object.keys(all), all.Kind.Ride]",
-        "import * as all from './index'; export const result = [Object.keys(all), all.Sort.Ride]",
+fn a_namespace_with_an_erased_const_enum_is_used_only_by_fixed_names() {
+    let wholes = [
+        "import * as all from './fees.js'; export const result = [Object.keys(all), all.Kind.Ride]",
+        "import * as all from './index.js'; export const result = [Object.keys(all).sort(), all.Sort.Ride]",
+        "import * as all from './fees.js'; export const result = typeof all['Kind' + '']",
+        "import * as all from './fees.js'; export const result = 'Kind' in all",
+        "import { all } from './passed.js'; export const result = Object.keys(all)",
+        "namespace All { export const a = 1; export const enum Kind { Ride } } export const result = Object.keys(All)",
     ];
-    for more in ["", r#", "isolatedModules": true"#, r#", "preserveConstEnums": true"#] {
-        assert_as_tsc(&format!("{COMMONJS}{more}"), &ENUMS, &mains);
-    }
-}
-
-#[test]
-fn an_erased_const_enum_is_not_found_by_its_name() {
-    let main = "import * as all from './fees.js';
-        export const result = ['Kind' in all, Object.getOwnPropertyNames(all).includes('Kind'), Object.keys(all), all.Kind.Ride]";
+    let fixed =
+        "import * as all from './index.js'; export const result = [all.base, all.Sort.Ride]";
+    let files = [&ENUMS[..], &[("passed.ts", "export * as all from './fees.js'")]].concat();
     for options in [COMMONJS, r#""target": "es2022", "module": "es2022""#] {
-        assert_as_tsc(options, &ENUMS[..1], &[main]);
+        for main in wholes {
+            assert!(refusal(options, &files, main).contains("set isolatedModules"), "{main}");
+        }
+        assert_as_tsc(options, &files, &[fixed]);
+        for more in ["isolatedModules", "preserveConstEnums"] {
+            assert_as_tsc(&format!(r#"{options}, "{more}": true"#), &files, &wholes);
+        }
     }
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn an_erased_const_enum_is_not_read_by_a_computed_name() {
-    let main = "import * as all from './fees'; export const result = typeof all['Kind' + ''] // known issue";
-    assert_as_tsc(COMMONJS, &ENUMS, &[main]);
+    let required = [ENUMS[0], ("all.js", "exports.result = Object.keys(require('./fees'))")];
+    let error = refusal(COMMONJS, &required, "export { result } from './all'");
+    assert!(error.contains("set isolatedModules"), "{error}");
 }
 
 #[test]
@@ -96,10 +101,57 @@ fn an_import_from_commonjs_is_read_at_each_use_where_tsc_would() {
     }
 }
 
+const BARRELS: [&str; 4] = [
+    "export { fee, set } from './tariff'",
+    "export { fee as default, fee, set } from './tariff'",
+    "export * from './tariff'",
+    "import { fee, set } from './tariff'; export { fee, set }",
+];
+
 #[test]
-#[should_panic(expected = "known issue")]
-fn a_name_of_commonjs_that_is_exported_again_is_read_at_each_use() {
-    let main =
-        "import { fee, set } from './index'; set(30); export const result = fee // known issue";
-    assert_as_tsc(COMMONJS, &TARIFF, &[main]);
+fn a_name_of_commonjs_that_may_change_is_not_exported_again() {
+    let main = "import { fee, set } from './index'; set(30); export const result = fee";
+    for tariff in [
+        TARIFF[0].1,
+        "module.exports = { fee: 0, set() { module.exports.fee++ } }",
+        "module.exports = { fee: 0, set(fee) { this.fee = fee } }",
+        "exports.fee = 0; exports.set = (fee, name = 'fee') => { exports[name] = fee }",
+        "exports.fee = 0; exports.set = (fee) => { const all = exports; [all.fee] = [fee] }",
+        "exports.fee = 0; exports.set = (fee) => Object.assign(exports, { fee })",
+        "let now = 0; module.exports = { get fee() { return now }, set: (fee) => now = fee }",
+        "let now = 0; Object.defineProperty(exports, 'fee', { get: () => now }); exports.set = (fee) => now = fee",
+        "exports.fee = 0; exports.set = require('./setter')",
+        "module.exports = require('./inner')",
+        "const inner = require('./inner'); exports.set = inner.set;
+        Object.defineProperty(exports, 'fee', { get: function () { return inner.fee } })",
+    ] {
+        for barrel in BARRELS {
+            let setter = "module.exports = (fee) => { require('./tariff').fee = fee }";
+            let files = [
+                ("tariff.js", tariff),
+                ("index.ts", barrel),
+                ("inner.js", TARIFF[0].1),
+                ("setter.js", setter),
+            ];
+            let error = refusal(COMMONJS, &files, main);
+            assert!(
+                error.contains("index.ts:1") && error.contains("first value"),
+                "{tariff}: {error}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_name_of_commonjs_that_stays_is_exported_again() {
+    let main = "import { fee, set } from './index'; export const result = [set({}), fee]";
+    for tariff in [
+        "exports.fee = 1; exports.fee++; exports.set = (ride) => ride.fee = 2",
+        "(function (make) { make(exports) })(function (exports) { exports.fee = 1; exports.set = () => 2 })",
+        "const fee = 1; Object.defineProperty(exports, 'fee', { enumerable: true, get: () => fee }); exports.set = () => 2",
+    ] {
+        assert_as_tsc(COMMONJS, &[("tariff.js", tariff), ("index.ts", BARRELS[0])], &[main]);
+    }
+    let beside_one_that_changes = [TARIFF[0], ("index.ts", "export { tip } from './tariff'")];
+    assert_as_tsc(COMMONJS, &beside_one_that_changes, &["export { tip as result } from './index'"]);
 }

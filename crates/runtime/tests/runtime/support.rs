@@ -11,6 +11,9 @@ use leaseflow_runtime::{Bundle, CompileError, Limits, Sandbox, compile};
 
 /// It shares a line with what follows it, so that line numbers in tests are the source's own.
 pub(crate) const IMPORT: &str = r#"import { workflow, abort } from "leaseflow"; "#;
+/// For a module that counts on purpose.
+pub(crate) const ALLOWANCE: &str =
+    "import { allowAtLoad } from 'leaseflow'; allowAtLoad('main.ts');";
 /// Touching this key stops the transaction.
 pub(crate) const NOT_HELD: &str = "not held";
 
@@ -64,6 +67,10 @@ pub(crate) fn bundle(source: &str) -> Bundle {
 
 pub(crate) fn load(source: &str) -> Sandbox {
     Sandbox::load(&bundle(source), Limits::default()).unwrap()
+}
+
+pub(crate) fn load_counting(source: &str) -> Sandbox {
+    load(&format!("{ALLOWANCE} {source}"))
 }
 
 /// A module whose workflow `main` has this body.

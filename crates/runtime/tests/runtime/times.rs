@@ -22,7 +22,7 @@ fn sandbox_for(call: &str, limits: Limits) -> Sandbox {
 fn give(sandbox: &mut Sandbox, at_ms: u64, now_unix_ms: u64) -> (Ending, bool) {
     let (at_ms, mut keys) = (at_ms.to_string(), Keys([("k".into(), "1".into())].into()));
     let ending = sandbox.run(Invocation { now_unix_ms, ..invocation("main", &at_ms) }, &mut keys);
-    (ending, keys.0["k"] == "1")
+    (ending, keys.0["k"] == "1".into())
 }
 
 #[test]

@@ -62,6 +62,7 @@ fn a_namespaces_constant_is_its_property_inside_it_too() {
             export function raise() { (fee as any)++ }
             export namespace B { export const tip = 3, total = () => fee + tip }
         }";
+    let top = &format!("{ALLOWANCE} {top}");
     assert_eq!(
         value_after(top, "Object.assign(A, { fee: 10, tip: 20 }), [A.read(7), A.twice]"),
         committed(r#"[{"fee":10,"tip":20,"own":7},2]"#)

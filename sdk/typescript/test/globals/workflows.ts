@@ -1,9 +1,12 @@
 import { createId } from "@paralleldrive/cuid2";
-import { workflow } from "leaseflow";
+import { allowAtLoad, workflow } from "leaseflow";
 import { nanoid } from "nanoid";
 import { v4, v7 } from "uuid";
 import { z } from "zod";
 import { cases } from "./cases.js";
+
+// Its generator of mixtures steps a seed.
+allowAtLoad("cases.js");
 
 export const tryCase = workflow({
   limits: { cpuMs: 500, resultBytes: 256 << 10 },

@@ -24,11 +24,11 @@ export const code = workflow({
 });
 
 // Gives what an earlier run left in a module's variable, a global and a prototype.
-let calls = 0;
+let left = 0;
 export const carry = workflow({
   run() {
-    const seen = [calls++, globalThis.left ?? 0, [].left ?? 0];
-    globalThis.left = Array.prototype.left = 1;
+    const seen = [left, globalThis.left ?? 0, [].left ?? 0];
+    left = globalThis.left = Array.prototype.left = 1;
     return seen;
   },
 });

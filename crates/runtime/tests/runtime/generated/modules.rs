@@ -83,7 +83,8 @@ fn generated_graphs_of_modules_are_as_in_node() {
             (0..GRAPHS_PER_SEED).map(|folder| write_graph(&project, folder, random)).collect();
         let mains = (0..GRAPHS_PER_SEED).map(|folder| format!("{folder}/main.mjs"));
         for ((main, nodes), graph) in mains.clone().zip(project.in_node(mains)).zip(graphs) {
-            let ours = project.in_sandbox(&main);
+            let [one, other] = ["leaf.mjs", "one.cjs"].map(|it| main.replace("main.mjs", it));
+            let ours = project.in_sandbox_allowing(&main, &[&one, &other]);
             (loaded, all) = (loaded + usize::from(!nodes.is_null()), all + 1);
             // Node 20 also refuses some cycles that the standard resolves.
             if !nodes.is_null() && ours.as_ref() != Ok(&nodes) {

@@ -7,7 +7,7 @@ use rand::rngs::StdRng;
 use super::inputs::fill;
 use super::pair::Pair;
 use crate::generated::{Grammar, LANGUAGE, PREAMBLE, seeds};
-use crate::support::invocation;
+use crate::support::{ALLOWANCE, invocation};
 
 const PROGRAMS_PER_SEED: usize = 100;
 
@@ -29,7 +29,7 @@ fn compare_programs(
                 body.typescript
             )
         });
-        let source = format!("{top_level}\n{}", workflows.collect::<String>());
+        let source = format!("{ALLOWANCE}{top_level}\n{}", workflows.collect::<String>());
         let mut pair = Pair::of(&source.replace("PREAMBLE;", &preamble));
         let random = &mut StdRng::seed_from_u64(seed);
         for (index, body) in bodies.iter().enumerate() {

@@ -34,7 +34,7 @@ fn every_operation_on_numbers_is_the_same_traced() {
         Math.round(x) +Number.isFinite(x) +Number.isInteger(x) +Number.isSafeInteger(x)
         +Number.isNaN(x) `${x}`.length [1,2][x]??7 +[x].includes(y) [x].indexOf(y)
         [...new(Set)([x,y])][0] new(Set)([x,y]).size tx.put('k',x)??0 tx.add('c',x)??0
-        tx.put('k',y,{ttlMs:x})??0 tx.put('k',y,{expiresAtMs:x})??tx.expiresAt('k')";
+        tx.put('k',y,{ttlMs:x})??0 tx.put('k',y,{expiresAtMs:x+1e12})??tx.expiresAt('k')";
     let body = "let x = a[0] / a[1], y = a[2] / a[3], z = OPERATION;
         if (z !== z) return 'NaN';
         if (z === 0) return 1 / z > 0;

@@ -1,0 +1,19 @@
+# Three things ran otherwise than by `tsc` and Node
+
+**Found by** independent checks of the language. Each was a known issue, and is now refused. Another bundler, Rolldown 1.6.0, was tried, and mended only the second.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A package caught the error of a computed `require`, and went on without a locale or a rate. | Only fixed names are in a deployment. | It ends the run, or fails the deploy if it is made at load. |
+| A name of CommonJS kept its first value behind `export … from`. | An ES module exports only variables. | The deploy fails if that name may change. |
+| `all["Kind" + ""]` found a `const enum` that `tsc` erases. | A proxy could not tell that from `all.Kind`. | The deploy fails if such a namespace is used as a whole. The proxy is gone. |
+
+**`require`.** The bundle itself calls `abort`, so a worker of the previous release ends the run too. A new function of the host would not have. A computed name of a package is treated as a path is, since Node would find that too. Node's own modules, and a fixed name that the compiler could not find, still only throw.
+
+**Exports.** `export *`, and an import that is exported again, had the same fault. A name may change if a function assigns it, if an importer does, or if it is a getter of something that may. A setter that renews the copy would have changed the object, and missed getters.
+
+**Enums.** So had `require` of such a module, and a TypeScript `namespace` that exports one. Only types would show how `export * as` or such a `namespace` is used in other files, so both are refused outright.
+
+**Cost.** Some sound code is refused, such as `Object.keys` of that namespace, and a package that tries computed names which are not installed. Each error names a remedy of one line.
+
+**Tests.** `a_package_does_not_do_without_a_file_whose_name_it_computes`, `a_package_may_try_for_what_node_has_built_in_or_lacks_too`, `a_name_of_commonjs_that_may_change_is_not_exported_again`, `a_name_of_commonjs_that_stays_is_exported_again` and `a_namespace_with_an_erased_const_enum_is_used_only_by_fixed_names`.
