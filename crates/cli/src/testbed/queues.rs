@@ -8,7 +8,7 @@ use leaseflow_client::{Answer, Outcome, Problem};
 use leaseflow_engine::{Command, Event, Host, Queues, Receive};
 use leaseflow_protocol::failure::FAILURE_CODES;
 use leaseflow_protocol::limits::EVENTS_PER_CALL_MAX;
-use leaseflow_protocol::store::{Reply, Request};
+use leaseflow_protocol::store::{Clocks, Reply, Request};
 use serde::Serialize;
 
 use super::solo::Solo;
@@ -122,7 +122,8 @@ impl Host for Testbed {
 
     /// With no other tenure to look after, all that is ever asked is the time.
     async fn call_store(&self, _: Request) -> Option<Reply> {
-        Some(Reply::Clock { unix_ms: self.unix_ms.get(), uptime_ms: self.unix_ms.get() })
+        let unix_ms = self.unix_ms.get();
+        Some(Reply::Clocks(Clocks { unix_ms, uptime_ms: unix_ms, ..Clocks::default() }))
     }
 
     async fn wait(&self, _: Option<u64>, _: impl Fn() -> bool) {}
