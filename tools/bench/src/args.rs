@@ -21,6 +21,9 @@ const POSTGRES_CONNECTIONS_MAX: u16 = 180;
 const PARTS_MAX: usize = 256;
 /// With fewer cores, the fixed rates of `hot-promo` and `storm-flood` are scaled down.
 const FULL_RATE_CORES: usize = 16;
+/// Kestrel's rate at scale 1. A crowd's scale goes by its rate, so that each key is as busy as there.
+const TARGET_RATE: f64 = 400_000.0;
+const THIN_WORKER_FLAGS: [&str; 2] = ["--intake-threads=1", "--cache-mib=64"];
 
 /// The command line of `leaseflow bench`.
 #[derive(Clone, Debug, clap::Args)]
@@ -53,6 +56,7 @@ pub struct Args {
 pub(crate) struct LoadArgs {
     /// Requests a second, or for `overload` the sustainable rate [default: found by a search]
     #[arg(long, value_parser = value_parser!(u32).range(1..=10_000_000))]
+    #[arg(default_value_if("crowd", "true", "6000"))]
     pub(crate) rate: Option<u32>,
     /// The longest p99 that a search accepts
     #[arg(long, value_name = "MS", default_value_t = P99_MS_MAX, conflicts_with = "rate")]
@@ -60,10 +64,12 @@ pub(crate) struct LoadArgs {
     pub(crate) p99_ms: f64,
     /// How long to measure [default: 60, or 120 for a storm]
     #[arg(long, value_parser = value_parser!(u32).range(1..=86_400))]
+    #[arg(default_value_if("crowd", "true", "24"))]
     pub(crate) seconds: Option<u32>,
     /// Seconds of load before measuring. It rises to the full rate over most of them
     #[arg(long, value_name = "SECONDS", default_value_t = 10)]
     #[arg(value_parser = value_parser!(u32).range(0..=3_600))]
+    #[arg(default_value_if("crowd", "true", "6"))]
     pub(crate) warm_up: u32,
     /// 1 is 40 million riders and 2 million drivers [default: 0.001 for each core]
     #[arg(long, value_parser = within(1e-6, 50.0))]
@@ -127,6 +133,9 @@ pub(crate) struct LoadArgs {
     #[arg(long, value_name = "RATE", default_value_t = for_this_machine(5_600))]
     #[arg(value_parser = value_parser!(u32).range(1..=100_000))]
     pub(crate) flood_rate: u32,
+    /// Have other programs take half the cores for 10 s, from when the scenario's event begins
+    #[arg(long)]
+    pub(crate) busy_host: bool,
     /// Keep the accounts under this name, so that later runs need not open them again
     #[arg(long, value_name = "NAME")]
     pub(crate) books: Option<String>,
@@ -153,11 +162,17 @@ pub(crate) struct ClusterArgs {
     /// With --url: the store nodes, so that their CPU and memory are counted
     #[arg(long, value_name = "URLS", value_delimiter = ',', requires = "url")]
     pub(crate) store_urls: Vec<String>,
+    /// Start a crowd of thin workers on this machine: 300 of them and 12 store nodes, secured and in
+    /// three zones, at 6,000 rides a second for 24 s. Other flags override each of those numbers
+    #[arg(long, conflicts_with_all = ["url", "postgres", "compare", "systems", "images"])]
+    crowd: bool,
     /// Workers to start [default: one for every five cores, and at least two, and one in each zone]
     #[arg(long)]
+    #[arg(default_value_if("crowd", "true", "300"))]
     workers: Option<NonZeroUsize>,
     /// Store nodes to start
     #[arg(long, default_value_t = 3)]
+    #[arg(default_value_if("crowd", "true", "12"))]
     pub(crate) stores: usize,
     /// Start PostgreSQL as the store: this many shards, each a primary and two standbys
     #[arg(long, value_name = "SHARDS", conflicts_with = "stores")]
@@ -179,14 +194,17 @@ pub(crate) struct ClusterArgs {
     pub(crate) previous: Option<PathBuf>,
     /// Start the cluster with TLS and tokens
     #[arg(long, conflicts_with = "url")]
+    #[arg(default_value_if("crowd", "true", "true"))]
     pub(crate) tls: bool,
     /// Deal the nodes, and each worker's clients, among this many zones [default: none, or 3 for `lost-zone`]
     #[arg(long, value_name = "N", conflicts_with_all = ["url", "postgres", "compare", "systems"])]
     #[arg(value_parser = value_parser!(u16).range(1..=16))]
+    #[arg(default_value_if("crowd", "true", "3"))]
     pub(crate) zones: Option<u16>,
     /// The round trip from one zone to another
     #[arg(long, value_name = "MS", default_value_t = 1.0, value_parser = within(0.0, 1000.0))]
     #[arg(requires = "zones")]
+    #[arg(default_value_if("crowd", "true", "0"))]
     pub(crate) zone_rtt_ms: f64,
     #[arg(skip)]
     pub(crate) may_cut_a_zone: bool,
@@ -198,6 +216,20 @@ pub(crate) struct ClusterArgs {
 }
 
 impl Args {
+    /// Fills in what `--crowd` implies, beyond the defaults of other flags.
+    pub(crate) fn thin_out_a_crowd(&mut self) {
+        let Self { load, cluster, .. } = self;
+        if !cluster.crowd {
+            return;
+        }
+        load.scale.get_or_insert(f64::from(load.rate.unwrap_or(1)) / TARGET_RATE);
+        let (journals, records) = ((cluster.stores / 6 * 3).max(3), cluster.stores);
+        let store =
+            format!("--journal-groups={journals} --record-groups={records} --reserve-mib=64");
+        cluster.store_flags.splice(..0, store.split(' ').map(String::from));
+        cluster.worker_flags.splice(..0, THIN_WORKER_FLAGS.map(String::from));
+    }
+
     pub(crate) fn systems(&self) -> &[System] {
         if self.compare { System::value_variants() } else { &self.systems }
     }

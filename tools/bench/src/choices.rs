@@ -40,12 +40,18 @@ pub(crate) enum Scenario {
     RestartedStore,
     /// Two store nodes are frozen for 330 ms, ten times, while each id goes to two workers
     StalledStores,
+    /// The store node that leads most groups is frozen for 30 ms in every 60
+    SlowStore,
+    /// Other programs take half the cores for 10 s
+    BusyHost,
     /// lost-zone-killed, then lost-zone-silent
     LostZone,
     /// Every node of one zone is killed, and started again after a third of the run
     LostZoneKilled,
     /// One zone is cut off in silence for a third of the run
     LostZoneSilent,
+    /// Every node of one zone is frozen for a third of the run
+    LostZoneFrozen,
     /// Every node is restarted in turn on a later program, and the upgrade is finalized
     RollingUpgrade,
     /// Transfers between random accounts at random workers, with no locality at all

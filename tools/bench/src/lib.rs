@@ -14,6 +14,7 @@
 //! Reports go to standard output, and progress to standard error.
 
 mod args;
+mod busy_host;
 mod check;
 mod choices;
 mod finding;
@@ -51,6 +52,7 @@ use testbed::Testbed;
 ///
 /// Nodes are started from the running program, which must be `leaseflow`.
 pub async fn run(mut args: Args) -> Result<()> {
+    args.thin_out_a_crowd();
     if args.scenarios.iter().any(|scenario| scenario.loses_a_zone()) {
         args.cluster.zones.get_or_insert(scenario::ZONES_MIN);
     }

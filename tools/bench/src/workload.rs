@@ -12,6 +12,7 @@ use anyhow::Result;
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 
 use crate::args::LoadArgs;
+use crate::busy_host::take_half_the_cores;
 use crate::check::{Audit, Books, Page, Referee};
 use crate::job::{Names, Population};
 use crate::load::{Load, Timeline};
@@ -102,10 +103,11 @@ impl<'a, S: Subject> Workload<'a, S> {
         let sender_count = senders_max.div_ceil(senders_max.div_ceil(sender_count));
         let connect = self.testbed.connector(self.names, self.args, sender_count);
         let load = Load::new(traffic, self.referee.clone(), !self.args.answers_only);
-        let (timeline, (readings, threads), acted) = tokio::try_join!(
+        let (timeline, (readings, threads), acted, ()) = tokio::try_join!(
             load.drive(self.args.part, sender_count, self.seed, &mut self.ledger, connect),
             watch(self.testbed, &load),
             action(load.start),
+            take_half_the_cores(load.start, plan.window(plan.busy_s.clone())),
         )?;
         Ok((Stretch { plan, timeline, readings, threads }, acted))
     }

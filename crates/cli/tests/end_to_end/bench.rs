@@ -162,6 +162,17 @@ async fn the_books_balance_through_the_loss_of_a_zone() {
 }
 
 #[tokio::test]
+async fn a_small_crowds_books_balance_through_a_frozen_zone_and_a_slow_store_node() {
+    let place = Place::new().await;
+    let crowd = "--crowd --workers 6 --stores 3 --seconds 9 --books kept";
+    let reports = bench(&place, &format!("lost-zone-frozen slow-store {crowd}"));
+    assert!(reports[0]["load"]["all"]["resent"].as_u64() > Some(0), "{}", reports[0]);
+    assert!(reports[0]["load"]["findings"].to_string().contains("that were fenced"));
+    assert!(reports[1]["load"]["all"]["longest_ms"].as_f64().is_none_or(|ms| ms > 25.0));
+    assert!(reports.iter().all(|report| report["books"]["receipts"].as_u64() > Some(0)));
+}
+
+#[tokio::test]
 async fn the_books_balance_through_a_rolling_upgrade() {
     let place = Place::new().await;
     let report = &bench(&place, "rolling-upgrade --tls --seconds 8 --workers 2")[0];

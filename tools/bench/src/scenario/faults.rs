@@ -24,6 +24,11 @@ const RESTART_P99_MS_MAX: f64 = 50.0;
 const HEALTH_CHECK: Duration = Duration::from_millis(100);
 const STALL: Duration = Duration::from_millis(330);
 const STALL_COUNT: u32 = 10;
+/// A slow node is frozen for this long, and then runs for as long.
+const SLOW_PERIOD: Duration = Duration::from_millis(30);
+/// How long the cluster has to take a slow node's roles away.
+const SLOW_GRACE_S: usize = 5;
+const SLOW_P99_RATIO_MAX: f64 = 1.25;
 
 /// Kills the store node that leads most groups, and the plan's dead worker if it has one.
 pub(super) async fn kill(
@@ -131,6 +136,40 @@ pub(super) async fn stall(
         Finding::new("tenures ended", ended as f64, "", AtMost(0.0)),
         Finding::plain("worst one-second p99 before the stalls", calm_ms, "ms"),
         Finding::plain("  from then on", worst_ms, "ms"),
+    ];
+    Ok((stretch, findings))
+}
+
+/// Freezes the store node that leads most groups for half of the time, until the run ends.
+pub(super) async fn slow_down(
+    workload: &mut Workload<'_>,
+    plan: Plan,
+) -> Result<(Stretch, Vec<Finding>)> {
+    let (testbed, event) = (workload.testbed, plan.window(plan.event_s.clone()));
+    let slow_down = async |start: Instant| {
+        sleep_until_second(start, event.start - 1).await;
+        let node = testbed.chief_leader().await?;
+        sleep_until_second(start, event.start).await;
+        while start.elapsed().as_secs() < event.end as u64 {
+            node.pause()?;
+            sleep(SLOW_PERIOD).await;
+            node.resume()?;
+            sleep(SLOW_PERIOD).await;
+        }
+        Ok(())
+    };
+    let (stretch, ()) = workload.run_beside(plan, slow_down).await?;
+    let settled = event.start + SLOW_GRACE_S.min(event.len() / 2);
+    let [calm_ms, first_ms, later_ms] =
+        [stretch.plan.measured().start..event.start, event.start..settled, settled..event.end]
+            .map(|seconds| stretch.timeline.summary(&Class::ALL, seconds).p99_ms);
+    let grace_s = settled - event.start;
+    let ratio = if calm_ms.is_finite() { later_ms / calm_ms } else { f64::NAN };
+    let findings = vec![
+        Finding::plain("p99 before the node was slow", calm_ms, "ms"),
+        Finding::plain(format!("  in its first {grace_s} s"), first_ms, "ms"),
+        Finding::plain("  from then on", later_ms, "ms"),
+        Finding::new("  against before", ratio, "times", AtMost(SLOW_P99_RATIO_MAX)),
     ];
     Ok((stretch, findings))
 }

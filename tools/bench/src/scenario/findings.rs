@@ -94,10 +94,23 @@ fn normal_after(calm_ms: f64) -> f64 {
     if calm_ms.is_infinite() { f64::NAN } else { P99_MS_MAX.max(P99_RATIO_MAX * calm_ms) }
 }
 
+pub(super) fn busy_host(stretch: &Stretch) -> [Finding; 2] {
+    let busy_s = stretch.plan.busy_s.clone();
+    let busy = stretch.timeline.summary(&Class::ALL, stretch.plan.window(busy_s.clone()));
+    [
+        Finding::plain("worst one-second p99 on half the cores", busy.worst_second_p99_ms, "ms"),
+        recovery_from(stretch, busy_s.end),
+    ]
+}
+
 /// How long after an overload the last slow second ended.
 pub(super) fn recovery(stretch: &Stretch) -> Finding {
+    recovery_from(stretch, stretch.plan.event_s.end)
+}
+
+fn recovery_from(stretch: &Stretch, end: u32) -> Finding {
     let Stretch { plan, timeline, .. } = stretch;
-    let (normal_ms, end) = (normal_p99_ms(stretch), plan.event_s.end);
+    let normal_ms = normal_p99_ms(stretch);
     let p99_ms =
         |second: u32| timeline.summary(&Class::ALL, plan.window(second..second + 1)).p99_ms;
     let is_normal = |second| p99_ms(second) <= normal_ms;

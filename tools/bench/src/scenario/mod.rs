@@ -12,6 +12,7 @@ mod upgrade;
 
 use anyhow::{Result, ensure};
 
+use self::lost_zone::Loss;
 pub(crate) use self::lost_zone::ZONES_MIN;
 use self::plans::Plans;
 use self::search::Search;
@@ -54,8 +55,16 @@ impl Scenario {
             || self.loses_a_zone()
             || matches!(
                 self,
-                Self::PausedOwner | Self::Overload | Self::HotKey | Self::RollingUpgrade
+                Self::PausedOwner
+                    | Self::Overload
+                    | Self::HotKey
+                    | Self::RollingUpgrade
+                    | Self::BusyHost
             );
+        ensure!(
+            has_event || !args.load.busy_host,
+            "{self} has no event for --busy-host to go with; run the scenario busy-host"
+        );
         ensure!(
             !has_event || args.load.seconds.is_none_or(|seconds| seconds >= EVENTFUL_SECONDS_MIN),
             "{self} does not fit in under {EVENTFUL_SECONDS_MIN} s; pass more --seconds"
@@ -128,6 +137,7 @@ impl Scenario {
             Self::RollingUpgrade,
             Self::LostZoneKilled,
             Self::LostZoneSilent,
+            Self::LostZoneFrozen,
         ];
         ensure!(
             testbed.workers() > 1 || !needs_two.contains(&self),
@@ -193,12 +203,20 @@ impl Scenario {
     }
 
     pub(crate) fn loses_a_zone(self) -> bool {
-        matches!(self, Self::LostZone | Self::LostZoneKilled | Self::LostZoneSilent)
+        matches!(
+            self,
+            Self::LostZone | Self::LostZoneKilled | Self::LostZoneSilent | Self::LostZoneFrozen
+        )
     }
 
     fn hurts_the_store(self) -> bool {
-        use Scenario::{KilledLeader, KilledLeaderAndWorker, RestartedStore, StalledStores};
-        matches!(self, KilledLeader | KilledLeaderAndWorker | RestartedStore | StalledStores)
+        use Scenario::{
+            KilledLeader, KilledLeaderAndWorker, RestartedStore, SlowStore, StalledStores,
+        };
+        matches!(
+            self,
+            KilledLeader | KilledLeaderAndWorker | RestartedStore | StalledStores | SlowStore
+        )
     }
 
     async fn measure(
@@ -208,7 +226,7 @@ impl Scenario {
         rate: Option<u32>,
     ) -> Result<Figures> {
         let mut search = Search::new(plans);
-        let (stretch, findings) = match self {
+        let (stretch, mut findings) = match self {
             Self::Steady | Self::Scattered | Self::Mixed | Self::Uniform => {
                 return measure_calm(workload, plans, rate).await;
             }
@@ -229,9 +247,11 @@ impl Scenario {
                     }
                     Self::RestartedStore => faults::restart(workload, plan).await?,
                     Self::StalledStores => faults::stall(workload, plan).await?,
-                    Self::LostZoneKilled | Self::LostZoneSilent => {
-                        lost_zone::lose(workload, plan, self == Self::LostZoneSilent).await?
-                    }
+                    Self::SlowStore => faults::slow_down(workload, plan).await?,
+                    Self::BusyHost => (workload.run(plan).await?, Vec::new()),
+                    Self::LostZoneKilled => lost_zone::lose(workload, plan, Loss::Killed).await?,
+                    Self::LostZoneSilent => lost_zone::lose(workload, plan, Loss::CutOff).await?,
+                    Self::LostZoneFrozen => lost_zone::lose(workload, plan, Loss::Frozen).await?,
                     Self::RollingUpgrade => upgrade::roll(workload, plan).await?,
                     Self::Spikes => {
                         let stretch = workload.run(plan).await?;
@@ -249,6 +269,9 @@ impl Scenario {
                 }
             }
         };
+        if !stretch.plan.busy_s.is_empty() {
+            findings.extend(findings::busy_host(&stretch));
+        }
         Ok(Figures::new(&stretch, search.curve, findings))
     }
 }

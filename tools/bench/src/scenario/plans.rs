@@ -15,6 +15,7 @@ const PATIENCE: Duration = Duration::from_secs(10);
 /// Where the rate is meant to be too high. Clients that never gave up would still
 /// be working off their own backlog long after the overload had ended.
 const OVERLOAD_PATIENCE: Duration = Duration::from_secs(2);
+const BUSY_S_MAX: u32 = 10;
 const PROBE_WARM_UP_S: u32 = 2;
 const PROBE_LENGTH_S: u32 = 5;
 const READ_ONLY_SHARE: f64 = 0.3;
@@ -110,7 +111,12 @@ impl<'a> Plans<'a> {
         } else if self.scenario.hurts_the_store() || self.scenario == Scenario::RollingUpgrade {
             plan.event_s = event_start_s..event_start_s + 1;
         }
+        if self.args.busy_host || self.scenario == Scenario::BusyHost {
+            plan.busy_s = event_start_s..event_start_s + BUSY_S_MAX.min(self.shift_s());
+        }
         match self.scenario {
+            Scenario::BusyHost => plan.event_s = plan.busy_s.clone(),
+            Scenario::SlowStore => plan.event_s.end = self.length_s,
             Scenario::HotPromo => plan.streams.push(hot_rides),
             Scenario::PausedOwner => {
                 let hot_reads = Stream::constant(Source::HotReads, HOT_READS_PER_RIDE * hot_rate);
@@ -167,6 +173,7 @@ impl<'a> Plans<'a> {
             shape,
             event_s: length_s..length_s,
             patience: PATIENCE,
+            busy_s: 0..0,
             is_loss_known: Default::default(),
         }
     }

@@ -237,6 +237,13 @@ impl Testbed {
         Ok(self.clients[0].status().await?.view.live().map(|member| member.tenure.0).collect())
     }
 
+    pub(crate) async fn live_tenures_outside(&self, workers: Share) -> Result<Vec<u32>> {
+        let (urls, view) =
+            (Vec::from_iter(workers.of(&self.worker_urls)), self.clients[0].status().await?.view);
+        let others = view.live().filter(|member| !urls.contains(&member.profile.url));
+        Ok(others.map(|member| member.tenure.0).collect())
+    }
+
     /// Stops the cluster, and adds to `error` where its logs have been left.
     pub(crate) fn keep_logs(self, error: Error) -> Error {
         let Self { own: Some((cluster, _)), folder, .. } = self else { return error };

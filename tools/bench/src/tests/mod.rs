@@ -37,6 +37,7 @@ async fn run_on(population: Population, vice: Vice) -> (Vault, Vec<Page>, Summar
         shape,
         event_s: 1..1,
         patience,
+        busy_s: 0..0,
         is_loss_known: Default::default(),
     };
     let referee = Arc::new(Referee::new(population.clone()));

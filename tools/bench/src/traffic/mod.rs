@@ -28,6 +28,8 @@ pub(crate) struct Plan {
     pub(crate) shape: Shape,
     /// When the scenario's event happens: a storm's shift, or an overload.
     pub(crate) event_s: Range<u32>,
+    /// When other programs take half of the machine's cores.
+    pub(crate) busy_s: Range<u32>,
     /// How long after it was due a request is still sent again.
     pub(crate) patience: Duration,
     /// Whether clients avoid the lost workers just now, as a load balancer's health checks would.

@@ -24,6 +24,7 @@ fn arrivals(source: Source, shape: Shape, worker_count: usize) -> Vec<Arrival> {
         shape,
         event_s: 1..3,
         patience,
+        busy_s: 0..0,
         is_loss_known: Arc::new(true.into()),
     };
     let traffic = Arc::new(Traffic::new(plan, population(), worker_count));
