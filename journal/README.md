@@ -109,6 +109,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [Packages and containers](packaging.md), and who may say that a cluster is new
 - [The local cluster](local-cluster.md), and what 300 workers showed
 - [Fewer lines](fewer-lines.md): what went, and why the goal was missed
+- [The store's real disk is a crate of its own](store-node.md)
 
 **Checking and measuring**
 
