@@ -325,4 +325,4 @@ The store then waited for an operator, so that run's history was not judged. We 
 `make test` of `5819561f` ran beside another, at a load average of up to 120 on 32 cores. Two tests failed, and both passed in that other run, of a later commit. Neither cause is mended.
 
 - `a_copy_that_is_kept_by_the_feed_stays_right_across_faults`, seed 661400398: no worker took over within 31 s of the kill of a store node and a worker. The five promises were kept.
-- `a_power_cut_at_any_point_of_a_migration_a_sealing_or_an_expiry_loses_no_row`: one image did not open, since a generation's file was "missing or has changed". Whether the store or the test's copying is at fault is unknown.
+- `a_power_cut_at_any_point_of_a_migration_a_sealing_or_an_expiry_loses_no_row`: one image did not open, since a generation's file was "missing or has changed". It failed in 4 runs of 641. The test took its image of the folder before its lock, so a thread with an old image could overwrite the names that a later sync had noted, and the next image then lacked a durable file. With the lock first, 850 runs passed.

@@ -67,7 +67,8 @@ fn after_each_cut(
         (images.clone(), Mutex::new((steady_image(folder), steady_image(folder))));
     let injection = Injection::under(folder, move |operation, path| {
         if matches!(operation, Operation::Sync | Operation::Remove) {
-            let (mut image, (names, contents)) = (steady_image(&root), &mut *synced.lock());
+            // The lock comes first, or an old image could replace the names that a later sync has noted.
+            let ((names, contents), mut image) = (&mut *synced.lock(), steady_image(&root));
             let now = image.clone();
             image.retain(|file, bytes| {
                 if is_generation(file) {
