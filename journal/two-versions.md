@@ -32,8 +32,8 @@ A worker already had a gate, which keeps all its tasks from the store until a su
 
 A release before `bb3b0a76` can no longer be rolled straight to this one. It stops once, or rolls to `bb3b0a76` first. After the first new worker has started, it cannot be put back.
 
-Raising needs every store node that has replicas, as finalizing does. So an older cluster with a dead node serves nothing until that node is started or replaced.
-A majority of each group would be as safe, since a node that missed the floor is like one with an old disk. That is not built.
+The first version needed every store node, as finalizing does. The fixtures that open with two nodes of three showed the cost: an older cluster with a dead node served nothing.
+Now a majority of each group is enough for version 25. A node that missed the floor is like one with an old disk, and stores nothing above its own floor until gossip has raised it.
 
 ## On real processes
 

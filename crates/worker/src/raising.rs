@@ -3,7 +3,7 @@
 //! This runs after the [succession](crate::succession), and before anything else may use the store. So
 //! no other code of a worker meets an older version.
 //!
-//! 1. Wait until every store node and every live worker speaks that version. Nothing has changed yet.
+//! 1. Wait until every node that answers speaks that version, and each group has a majority of those.
 //! 2. Recover the tenures of earlier releases, whose workers have stopped.
 //! 3. Shut those releases out, and raise the version, as [finalizing](crate::admin::upgrade) does.
 //!
@@ -57,7 +57,12 @@ async fn try_to_raise(
     profile: &Profile,
     nonce: u64,
 ) -> Result<(), String> {
-    let obstacles = Upgrade::of(view, &store.health().await).obstacles_to(TARGET);
+    let mut stores = store.health().await;
+    // A node that is down learns of the version when it returns, so it holds up only a group that needs it.
+    if !stores.iter().any(|it| it.lacks_majority) {
+        stores.retain(|it| it.program.is_some());
+    }
+    let obstacles = Upgrade::of(view, &stores).obstacles_to(TARGET);
     if !obstacles.is_empty() {
         return Err(obstacles.join(". "));
     }

@@ -251,8 +251,8 @@ async fn open_cluster(name: &str, has_rebooted: bool) {
     let cluster = fixture.move_cluster("", fixture.place.base_port);
     if has_rebooted {
         cluster.nodes().iter().for_each(|node| node.forget_marker().unwrap());
-    } else if name.starts_with("bb3b0a76") {
-        // Only their markers let two nodes of three serve. An older cluster needs all to be raised.
+    } else {
+        // Only their markers let two nodes of three serve.
         for node in cluster.nodes().iter().filter(|node| node.name != "store-2") {
             node.start().await.unwrap();
         }
