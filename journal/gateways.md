@@ -50,7 +50,7 @@ Its 20 clients were stuck for the whole fault, and p99 was 4 to 8 s. Any node wi
 
 [One slow machine's relays](hundreds-of-workers.md#relays-feed-congestion) had fed a storm that outlasted its load. A worker now has detours on an eighth of its links at most, or 16.
 That was tested by chance, when a host took 61% of one machine's CPU. Relayed messages still reached 100,000 a second, and the cluster fell far behind. But they stopped with the load.
-Pings [have since been slowed](../crates/engine/src/health/reach.rs) under congestion too.
+Pings [have since been slowed](../crates/engine/src/health/reach.rs) under congestion too. The budget [now holds only for a link's first second of silence](bugs/r3-16-cut-between-large-zones.md).
 
 ## On worse machines
 

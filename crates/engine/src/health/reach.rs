@@ -89,6 +89,16 @@ impl Reach {
         self.probes.get(&tenure)?.relay.map(|(relay, _)| relay)
     }
 
+    /// The relay of each detour.
+    pub(crate) fn relays(&self) -> impl Iterator<Item = Tenure> {
+        self.probes.values().filter_map(|probe| Some(probe.relay?.0))
+    }
+
+    /// For how long `tenure` has owed us a direct response.
+    pub(crate) fn owed_ms(&self, tenure: Tenure, now_ms: u64) -> u64 {
+        self.probes.get(&tenure).map_or(0, |probe| now_ms.saturating_sub(probe.owed_since_ms))
+    }
+
     pub(crate) fn handle_refusal(&mut self, tenure: Tenure, now_ms: u64) {
         self.expect(tenure, now_ms);
         self.probes.entry(tenure).and_modify(|probe| probe.refused = true);

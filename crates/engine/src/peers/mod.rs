@@ -7,7 +7,8 @@
 //! as long as the way through the third took.
 //!
 //! A detour doubles its messages, and congestion makes links look broken. So, as with a retry
-//! budget, only a small share of a worker's links may have one.
+//! budget, only a small share of a worker's links may have one at the first sign. A link that has
+//! carried no answer for a whole second gets one however many there are, as when a zone is cut off.
 
 mod message;
 
@@ -27,6 +28,10 @@ const PARKED_MAX: usize = 4096;
 const LINKS_PER_DETOUR: usize = 8;
 /// A small cluster may have this many, since it cannot make a storm.
 const DETOURS_MIN: usize = 16;
+/// A link that has owed an answer for this long may have a detour beyond the budget.
+const DEAD_LINK_MS: u64 = 1000;
+/// The golden ratio's part of 2^32. Its multiples spread evenly over a list of any length.
+const GOLDEN_STRIDE: u32 = 0x9E37_79B9;
 
 pub(crate) struct Peers {
     tenure: Tenure,
@@ -148,7 +153,7 @@ impl Peers {
         let had_detour = self.reach.relay_to(from).is_some();
         match (relay, &message) {
             _ if from == self.tenure => return None,
-            (Some(_), Message::Pong(_)) if !had_detour && !self.may_add_detour(view) => {}
+            (Some(_), Message::Pong(_)) if !had_detour && !self.may_detour(from, view, now_ms) => {}
             (Some(relay), Message::Pong(sent_ms)) => {
                 self.reach.handle_relayed_pong(from, relay, *sent_ms, now_ms)
             }
@@ -227,26 +232,31 @@ impl Peers {
         self.send_by(None, to, Message::Ping(now_ms), view);
         if pings_ignored > 0
             && let Some(relay) =
-                self.reach.relay_to(to).or_else(|| self.try_relay(to, pings_ignored, view))
+                self.reach.relay_to(to).or_else(|| self.try_relay(to, pings_ignored, view, now_ms))
         {
             self.send_by(Some(relay), to, Message::Ping(now_ms), view);
         }
     }
 
-    fn may_add_detour(&self, view: &View) -> bool {
-        self.reach.relayed().count() < DETOURS_MIN.max(view.members.len() / LINKS_PER_DETOUR)
+    fn may_detour(&self, to: Tenure, view: &View, now_ms: u64) -> bool {
+        self.reach.owed_ms(to, now_ms) >= DEAD_LINK_MS
+            || self.reach.relayed().count() < DETOURS_MIN.max(view.members.len() / LINKS_PER_DETOUR)
     }
 
-    /// Another worker at each try. Neighbours in a view often share a machine, so it strides.
-    fn try_relay(&self, to: Tenure, tries: u32, view: &View) -> Option<Tenure> {
-        if !self.may_add_detour(view) {
+    /// Another worker at each try. Links often break together, so every other try is of a relay
+    /// that is in use. Neighbours in a view often share a machine or a zone, so it strides.
+    fn try_relay(&self, to: Tenure, tries: u32, view: &View, now_ms: u64) -> Option<Tenure> {
+        if !self.may_detour(to, view, now_ms) {
             return None;
         }
-        let others =
-            view.live().map(|member| member.tenure).filter(|it| ![self.tenure, to].contains(it));
-        let relays: Vec<_> = others.filter(|other| !self.reach.is_quiet(*other)).collect();
-        let place = (u64::from(self.tenure.0) + u64::from(tries) * 7919) as usize;
-        relays.get(place.checked_rem(relays.len())?).copied()
+        let is_fit = |it: &Tenure| ![self.tenure, to].contains(it) && !self.reach.is_quiet(*it);
+        let mut relays: Vec<_> = self.reach.relays().filter(is_fit).collect();
+        if relays.is_empty() || tries.is_multiple_of(2) {
+            relays = view.live().map(|member| member.tenure).filter(is_fit).collect();
+        }
+        let turn = self.tenure.0.wrapping_add(to.0).wrapping_add(tries);
+        let place = (u64::from(turn.wrapping_mul(GOLDEN_STRIDE)) * relays.len() as u64) >> 32;
+        relays.get(place as usize).copied()
     }
 }
 
@@ -255,6 +265,7 @@ mod tests {
     use leaseflow_protocol::membership::{Member, Profile};
 
     use super::*;
+    use crate::config::TICK_MS;
 
     const WORKERS: u32 = 300;
 
@@ -283,18 +294,39 @@ mod tests {
         assert!(Peers::new(Tenure(1), false).receive(Tenure(3), message, &view(), 0).is_none());
     }
 
-    #[test]
-    fn few_links_take_detours_however_many_seem_broken() {
+    /// Has worker 1 ask `others`, whose answers come only through a relay that `is_relay` picks.
+    /// Gives how many have detours after `duration_ms`.
+    fn detours_after(
+        duration_ms: u64,
+        tick_ms: u64,
+        others: impl Iterator<Item = u32>,
+        is_relay: impl Fn(u32) -> bool,
+    ) -> usize {
         let (view, mut peers) = (view(), Peers::new(Tenure(1), false));
-        (2..200).for_each(|other| peers.send(Tenure(other), Message::Ping(0), &view, 0));
-        for now_ms in (0..20_000).step_by(10) {
+        others.for_each(|other| peers.send(Tenure(other), Message::Ping(0), &view, 0));
+        for now_ms in (0..duration_ms).step_by(tick_ms as usize) {
             peers.tick(&view, 0, now_ms);
             for (relay, message) in Vec::from_iter(peers.drain()) {
-                if let Message::Relayed { from, to, .. } = message {
+                if let Message::Relayed { from, to, .. } = message
+                    && is_relay(relay.0)
+                {
                     peers.receive(relay, Message::Pong(now_ms).relayed(to, from), &view, now_ms);
                 }
             }
         }
-        assert_eq!(peers.broken_links(&view).len(), WORKERS as usize / LINKS_PER_DETOUR);
+        peers.broken_links(&view).len()
+    }
+
+    #[test]
+    fn few_links_take_detours_at_first_however_many_seem_broken() {
+        let detours = detours_after(DEAD_LINK_MS, 1, 2..200, |_| true);
+        assert_eq!(detours, WORKERS as usize / LINKS_PER_DETOUR);
+    }
+
+    #[test]
+    fn every_link_to_a_large_zone_that_is_cut_off_takes_a_detour() {
+        assert_eq!(detours_after(5000, TICK_MS, 101..=200, |relay| relay > 200), 100);
+        let zone = (1..=WORKERS).filter(|it| it % 3 == 2);
+        assert_eq!(detours_after(5000, TICK_MS, zone, |relay| relay % 3 == 0), 100);
     }
 }

@@ -36,6 +36,30 @@ fn keys_and_work_go_through_a_third_worker_until_the_link_is_mended() {
     }
 }
 
+/// Every worker shares the key, so its writer must reach each of the zone that is cut off.
+#[test]
+fn a_cut_between_two_large_zones_holds_up_no_zone_for_long() {
+    const ZONE: usize = 19;
+    let across = || (0..ZONE).flat_map(|near| (ZONE..2 * ZONE).map(move |far| (near, far)));
+    let (out, back) = (Vec::from_iter(across()), Vec::from_iter(across().map(|(a, b)| (b, a))));
+    for links in [[&out[..], &back].concat(), out, back] {
+        let mut world = World::with_hot_keys_staying();
+        world.grow_to(3 * ZONE);
+        world.place(A, "tariff");
+        (0..3 * ZONE).for_each(|worker| assert_eq!(world.run(worker, "read", &["tariff"]), [1]));
+        world.broken_links = links;
+        let change = world.start(A, "add", &["tariff"]);
+        world.wait(3000);
+        assert_eq!(world.result(change), [2]);
+        let reads = [1, ZONE, 2 * ZONE].map(|worker| world.start(worker, "read", &["tariff"]));
+        world.wait(2000);
+        assert_eq!(reads.map(|read| world.result(read)), [[2]; 3]);
+        // One whose probers are mostly across the cut is voted out instead.
+        let fenced = world.count(Counter::TenuresEnded) as usize;
+        assert!(fenced < 3 && world.links_reported_by(A).len() + fenced >= ZONE, "{fenced}");
+    }
+}
+
 #[test]
 fn work_for_a_worker_that_is_only_slow_is_not_sent_through_others() {
     let mut world = World::new();

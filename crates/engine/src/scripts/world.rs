@@ -78,6 +78,21 @@ pub(super) struct World {
     pub largest_entry_bytes: usize,
 }
 
+fn new_engine(index: u64, layout: &Layout, adjust: impl Fn(&mut Config)) -> Engine {
+    let (name, url, peer_address) = (index.to_string(), index.to_string(), index.to_string());
+    let mut config = Config::new(Profile {
+        name,
+        url,
+        peer_address,
+        lease_timeout_ms: 2000,
+        program: Default::default(),
+    });
+    // Scripts have too few keys to fill a call.
+    config.write_back_delay_ms_max = 50;
+    adjust(&mut config);
+    Engine::new(config, layout.clone(), index << 32)
+}
+
 impl World {
     pub(super) fn new() -> Self {
         Self::with(|_| {})
@@ -112,21 +127,6 @@ impl World {
         adjust: impl Fn(&mut Config),
     ) -> Self {
         let layout = store.layout().clone();
-        let engine = |index: u64| {
-            let (name, url, peer_address) =
-                (index.to_string(), index.to_string(), index.to_string());
-            let mut config = Config::new(Profile {
-                name,
-                url,
-                peer_address,
-                lease_timeout_ms: 2000,
-                program: Default::default(),
-            });
-            // Scripts have too few keys to fill a call.
-            config.write_back_delay_ms_max = 50;
-            adjust(&mut config);
-            Engine::new(config, layout.clone(), index << 32)
-        };
         let mut world = Self {
             drops_leads: false,
             ties_priorities: false,
@@ -147,7 +147,7 @@ impl World {
             groups: Groups::unsplit(&layout),
             bearer: None,
             confirms: true,
-            engines: (0..3).map(engine).collect(),
+            engines: (0..3).map(|index| new_engine(index, &layout, &adjust)).collect(),
             store,
             paused: Vec::new(),
             held: Vec::new(),
@@ -161,6 +161,14 @@ impl World {
         };
         world.wait(500);
         world
+    }
+
+    /// Starts more workers, until there are `workers`.
+    pub(super) fn grow_to(&mut self, workers: usize) {
+        for index in self.engines.len()..workers {
+            self.engines.push(new_engine(index as u64, self.store.layout(), |_| {}));
+        }
+        self.wait(1000);
     }
 
     /// Gives each shard a second group, which takes those of its slots that `moves` picks.
