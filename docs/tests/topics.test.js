@@ -61,7 +61,7 @@ test("one stuck event shows by its age, and a peek leases nothing", patient, asy
 test("a due timer that lacks its workflow fails the check, and is late", patient, async () => {
   const check = () => cluster.operate("status", "--check").then(() => "", String);
   const late = () => gauge("leaseflow_timers_late_seconds");
-  await client.run("later", { name: "increment", args: { keys: ["a"] }, options: { atMs: 0 } });
+  await client.run("later", { name: "increment", args: { keys: ["a"] }, options: { atMs: 1e12 } });
   await eventually(() => client.get("a"));
   assert.ok((await late()) < 3600, "a time gone by means now");
 
