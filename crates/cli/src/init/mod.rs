@@ -41,6 +41,7 @@ const FILES: &[(&str, &str)] = &[
     sdk_file!("src/answers.js"),
     sdk_file!("src/client.js"),
     sdk_file!("src/connection.js"),
+    sdk_file!("src/events.js"),
     sdk_file!("src/feed.js"),
     sdk_file!("src/frames.js"),
     sdk_file!("src/json.js"),
