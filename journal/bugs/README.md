@@ -434,6 +434,7 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [One machine's clock was believed by itself](r3-13-one-machines-clock.md)
 - [A standstill of a worker's clocks shortened lives, and showed keys late](r3-13-standstill-shortens-lives.md)
 - [A cut between two large zones stopped the third](r3-16-cut-between-large-zones.md)
+- [A burst of large writes took gigabytes](r3-16-burst-of-large-writes.md)
 - [Our own clients gave an old id a new time, and paid twice](r3-2-old-id-gets-a-new-time.md)
 - [A retry was told `committed` by a query, though its payment had aborted](r3-3-query-ignores-its-id.md)
 - [A proxy that retried a 503 paid twice](r3-15-retrying-proxy-pays-twice.md)

@@ -2,16 +2,16 @@
 
 use std::sync::Arc;
 
-use leaseflow_protocol::Tenure;
 use leaseflow_protocol::membership::{DeploymentId, View};
 use leaseflow_protocol::store::{Groups, Layout};
+use leaseflow_protocol::{Space, Tenure};
 
 use crate::calls::Pace;
 use crate::commit::{Barrier, Commit, Cutoffs, Snapshots};
 use crate::config::Config;
 use crate::coordinator::TimeReadings;
 use crate::health::{Health, Outage};
-use crate::peers::{Message, Peers};
+use crate::peers::{Message, Peers, Task};
 use crate::placement::Placement;
 use crate::stats::Stats;
 
@@ -38,6 +38,15 @@ pub(crate) struct Context {
 }
 
 impl Context {
+    /// Queues make no new keys in a group that they avoid. The few that they have there are
+    /// written again and again, which adds nothing to what waits.
+    pub(crate) fn needs_stuck_group(&self, task: &Task) -> bool {
+        task.wants(&self.placement).any(|(key, _)| {
+            self.commit.write_back.is_stuck(self.groups.group_of(key))
+                && !(key.space() == Space::Queue && self.outage().covers(key))
+        })
+    }
+
     pub(crate) fn outage(&self) -> &Arc<Outage> {
         self.health.suspects.outage()
     }

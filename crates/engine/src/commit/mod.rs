@@ -38,6 +38,8 @@ use crate::config::Config;
 /// What waits for stuck groups may come to this part of one journal's bound, in all journals
 /// together. Their store nodes keep it in memory, several times over, for as long as that lasts.
 const STUCK_SHARE: usize = 2;
+/// Jobs that have started may take the journal to this many times its bound. Small ones never do.
+const OVERRUN_MAX: usize = 2;
 
 pub(crate) struct Commit {
     pub journal: Journal,
@@ -65,6 +67,17 @@ impl Commit {
         self.journal.is_full()
             || self.write_back.is_in_debt()
             || self.bytes() >= self.bytes_max + self.write_back.excused_bytes()
+    }
+
+    /// Whether even jobs that have started must wait. Write-back needs no job, so that ends when
+    /// the groups answer, or count as stuck.
+    pub(crate) fn is_overrun(&self) -> bool {
+        self.bytes() >= OVERRUN_MAX * self.bytes_max + self.write_back.excused_bytes()
+    }
+
+    /// Whether even jobs that have started are turned away, if they need a stuck group.
+    pub(crate) fn is_overrun_for_stuck_shards(&self) -> bool {
+        self.write_back.stuck_bytes() >= self.bytes_max
     }
 
     /// Whether work that needs a stuck group is turned away.

@@ -228,15 +228,7 @@ impl Coordinator {
                 None => Weight::COLD,
             },
         };
-        // Queues make no new keys in a group that they avoid. The few that they have there are
-        // written again and again, which adds nothing to what waits.
-        let is_stuck = |(key, _): (&Key, _)| {
-            cx.commit.write_back.is_stuck(cx.groups.group_of(key))
-                && !(key.space() == Space::Queue && cx.outage().covers(key))
-        };
-        if cx.commit.is_full_for_stuck_shards(cx.view.members.len())
-            && task.wants(&cx.placement).any(is_stuck)
-        {
+        if cx.commit.is_full_for_stuck_shards(cx.view.members.len()) && cx.needs_stuck_group(task) {
             let message = "the store's group for one of its keys is out of reach; try again later";
             return self.give_up(id, Code::Unavailable, message);
         }

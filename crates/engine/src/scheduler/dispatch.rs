@@ -106,7 +106,7 @@ impl Scheduler {
         self.parts.drain(..)
     }
 
-    /// A job that was ready, and turned out to have lost a key.
+    /// A job that was ready, and turned out to have lost a key, or to need a stuck group.
     pub(crate) fn poll_preempted(&mut self) -> Option<JobId> {
         self.queue.preempted.pop()
     }
@@ -155,7 +155,10 @@ impl Scheduler {
 
     /// Dispatches all that should run now.
     pub(crate) fn poll(&mut self, cx: &mut Context, leases: &mut Leases, jobs: &Jobs) {
-        if cx.commit.journal.is_full() || self.answer_bytes >= ANSWER_BYTES_MAX {
+        if cx.commit.journal.is_full()
+            || cx.commit.is_overrun()
+            || self.answer_bytes >= ANSWER_BYTES_MAX
+        {
             return;
         }
         self.start_confirmed(cx);
@@ -217,6 +220,7 @@ impl Scheduler {
         let jobs_max = if self.is_parallel { jobs_max } else { jobs_max.min(SERIAL_JOBS_MAX) };
         let mut batch =
             self.queue.choose(leases, Target::IdleExecutors, jobs_max, is_eligible, cx.now_ms);
+        self.drop_stuck(cx, jobs, &mut batch);
         if batch.is_empty() {
             return;
         }
@@ -235,6 +239,16 @@ impl Scheduler {
         for part in self.split(leases, batch, parts_max) {
             let executor = self.idle().next().expect("there is an executor for each part");
             self.dispatch(cx, leases, jobs, &part, executor, of_suspects);
+        }
+    }
+
+    /// Sends back those that would add to a stuck group's large backlog. Routing turns them away.
+    fn drop_stuck(&mut self, cx: &Context, jobs: &Jobs, batch: &mut Vec<JobId>) {
+        if cx.commit.is_overrun_for_stuck_shards() {
+            for job in batch.extract_if(.., |job| cx.needs_stuck_group(&jobs[*job].task)) {
+                self.queue.preempted.push(job);
+                self.has_news = true;
+            }
         }
     }
 
@@ -260,7 +274,8 @@ impl Scheduler {
         let (target, waiting) =
             (Target::Following { executor, others_before_ms }, self.queue.len());
         let jobs_max = self.jobs_within(FOLLOWING_MS_MAX, cx);
-        let batch = self.queue.choose(leases, target, jobs_max, is_eligible, cx.now_ms);
+        let mut batch = self.queue.choose(leases, target, jobs_max, is_eligible, cx.now_ms);
+        self.drop_stuck(cx, jobs, &mut batch);
         // Its keys must come back before they can be held for it, so the chain ends here.
         if batch.iter().any(|job| jobs[*job].is_bulk()) {
             batch.into_iter().for_each(|job| self.queue.push(job, &jobs[job]));

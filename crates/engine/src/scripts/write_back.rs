@@ -4,12 +4,13 @@ use std::collections::VecDeque;
 
 use leaseflow_protocol::Key;
 use leaseflow_protocol::limits::VALUE_BYTES_MAX;
+use leaseflow_protocol::request::{Answer, Code};
 use leaseflow_protocol::store::{Layout, Request};
 
 use super::packet::{Body, Kind};
 use super::world::World;
 use super::{A, B, C, FAILOVER_MS};
-use crate::Counter;
+use crate::{Counter, Ticket};
 
 #[test]
 fn a_large_value_is_journaled_once_in_an_entry_however_often_it_is_written() {
@@ -19,6 +20,46 @@ fn a_large_value_is_journaled_once_in_an_entry_however_often_it_is_written() {
     world.release(A, Kind::AppendReply);
     assert_eq!(world.count(Counter::Finished), 100);
     assert!(world.largest_entry_bytes < 2 * VALUE_BYTES_MAX, "{}", world.largest_entry_bytes);
+}
+
+const JOURNAL_BYTES_MAX: usize = 4 << 20;
+
+/// Starts 100 writes of 1 MiB at A before any has run, while no write-back gets through.
+fn burst_of_large_writes() -> (World, [Ticket; 100]) {
+    let mut world = World::with(|config| config.journal_bytes_max = JOURNAL_BYTES_MAX);
+    world.hold(A, Kind::WriteBack);
+    let burst = std::array::from_fn(|key| world.submit(A, "flood", &[&key.to_string()], None));
+    (world, burst)
+}
+
+#[test]
+fn a_burst_of_large_writes_waits_for_the_write_back_and_then_commits() {
+    let (mut world, burst) = burst_of_large_writes();
+    for _ in 0..40 {
+        world.wait(100);
+        let bytes = world.gauges(A).journal_bytes;
+        assert!(bytes < 5 * JOURNAL_BYTES_MAX, "{bytes}");
+        world.let_through(A, Kind::WriteBack);
+    }
+    assert!(burst.iter().all(|write| world.result(*write) == [1]));
+}
+
+#[test]
+fn a_burst_of_large_writes_is_turned_away_once_its_groups_are_stuck() {
+    let (mut world, burst) = burst_of_large_writes();
+    world.wait(6000);
+    let bytes = world.gauges(A).journal_bytes;
+    assert!(bytes < 10 * JOURNAL_BYTES_MAX, "{bytes}");
+    world.release(A, Kind::WriteBack);
+    world.wait(500);
+    for (key, write) in burst.into_iter().enumerate() {
+        let is_refused = matches!(
+            world.answer(write),
+            Some(Answer::Refused(why)) if why.code == Code::Unavailable
+        );
+        assert!(is_refused || world.result(write) == [1]);
+        assert_eq!(world.stored(&key.to_string()), u64::from(!is_refused));
+    }
 }
 
 #[test]
