@@ -47,6 +47,7 @@ impl Clocks {
 
     /// How a worker really finds these is simulated in `clocks`. A worker whose own clock is slow
     /// is outvoted, so it holds the lower bound back no further than a clock that agrees could.
+    /// This takes the low end of what agrees. The real bound may be ahead of the true time by as much.
     pub(crate) fn bounds(&self) -> StoreTime {
         let workers_ms = self.worker_ms.max(self.true_ms.saturating_sub(TOLERANCE_MS));
         StoreTime::between(self.store_ms.min(workers_ms), self.store_ms)

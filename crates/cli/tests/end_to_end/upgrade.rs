@@ -9,7 +9,7 @@ use leaseflow_protocol::version::ClusterVersion;
 use reqwest::Method;
 use serde_json::{Value, json};
 
-use crate::harness::{Api, BINARY, Place, TestCluster, eventually, leaseflow};
+use crate::harness::{Api, BINARY, Place, Reply, TestCluster, eventually, leaseflow};
 
 const OLD: u32 = ClusterVersion::OLDEST_SERVED.0;
 const NEW: u32 = ClusterVersion::NEWEST.0;
@@ -69,6 +69,13 @@ impl Upgrading {
             .unwrap()
     }
 
+    /// Changes an event's lease, which the previous release would not understand, and takes a backup.
+    async fn try_a_new_feature(&self) -> Reply {
+        self.api.command(&["backup", &self.test.place.write("backup", "")]).succeeds();
+        let leasing = json!({ "events": [], "leaseMs": 1000 });
+        Reply::to(self.api.request(Method::POST, "/v1/topics/paid/lease").json(&leasing)).await
+    }
+
     async fn roll_undo_and_finalize(&mut self) {
         let finalize = ["upgrade", "finalize"];
         assert!(self.api.command(&finalize).succeeds().contains(&format!("version {OLD}")));
@@ -84,6 +91,15 @@ impl Upgrading {
         assert!(self.api.command(&["upgrade", "status"]).succeeds().contains("It can be raised"));
         assert_eq!(self.status()["can_be_undone"], true);
 
+        let refusal = self.try_a_new_feature().await;
+        assert!(refusal.message(409, "refused", "upgrade_pending").contains("upgrade finalize"));
+        let follow = [
+            "standby",
+            "follow",
+            &self.test.place.path("archive").display().to_string(),
+            "--unguarded",
+        ];
+        self.api.command(&follow).fails_saying("upgrade finalize");
         for newest in [OLD, NEW] {
             for node in &nodes {
                 self.swap(node, newest).await;
@@ -102,6 +118,7 @@ impl Upgrading {
         for node in &nodes {
             self.swap(node, NEW).await;
         }
+        assert_eq!(self.try_a_new_feature().await.body["status"], "committed");
     }
 }
 

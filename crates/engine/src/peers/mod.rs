@@ -324,6 +324,25 @@ mod tests {
     }
 
     #[test]
+    fn few_links_take_detours_however_long_they_are_congested() {
+        let (view, mut peers, mut most) = (view(), Peers::new(Tenure(1), false), 0);
+        for now_ms in (0..20_000).step_by(10) {
+            for other in (2..200).map(Tenure).filter(|_| now_ms % (DEAD_LINK_MS - 100) == 0) {
+                peers.receive(other, Message::Pong(0), &view, now_ms);
+                peers.send(other, Message::Ping(now_ms), &view, now_ms);
+            }
+            peers.tick(&view, 0, now_ms);
+            for (relay, message) in Vec::from_iter(peers.drain()) {
+                if let Message::Relayed { from, to, .. } = message {
+                    peers.receive(relay, Message::Pong(now_ms).relayed(to, from), &view, now_ms);
+                }
+            }
+            most = most.max(peers.broken_links(&view).len());
+        }
+        assert_eq!(most, WORKERS as usize / LINKS_PER_DETOUR);
+    }
+
+    #[test]
     fn every_link_to_a_large_zone_that_is_cut_off_takes_a_detour() {
         assert_eq!(detours_after(5000, TICK_MS, 101..=200, |relay| relay > 200), 100);
         let zone = (1..=WORKERS).filter(|it| it % 3 == 2);
