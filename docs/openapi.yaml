@@ -294,6 +294,10 @@ paths:
           in: query
           description: The `next` of the page before. Leave it out for the first page.
           schema: { type: string }
+        - name: as_loaded
+          in: query
+          description: Has a standby or an unfinished restore give what it has loaded, which is no one cut.
+          schema: { type: boolean, default: false }
         - name: reverse
           in: query
           description: From the last name to the first.
@@ -440,9 +444,13 @@ paths:
       operationId: export
       x-scope: read
       summary: Every user key, with its value at one consistent snapshot
-      description: A standby or an unfinished restore has no snapshot yet, and gives what it has loaded.
+      description: A standby or an unfinished restore has no snapshot yet, and is `unavailable`.
       parameters:
         - { name: prefix, in: query, schema: { type: string, default: "" } }
+        - name: as_loaded
+          in: query
+          description: Has a standby or an unfinished restore give what it has loaded, which is no one cut.
+          schema: { type: boolean, default: false }
         - name: cursor
           in: query
           description: Whether to say, in the header Leaseflow-Cursor, where the change feed continues it.

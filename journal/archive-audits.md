@@ -17,7 +17,7 @@ A copy of a store has all that its original has, and PostgreSQL cannot tell a co
 
 Terms are those of keepers and not of incarnations, since a copy of our store's disks with their markers is the same incarnation. A copy that sees a rival write turns its archive off for good, or it would take over at the live one's next pause.
 A worker displaces a rival that writes only if it has itself seen its cluster write the archive, and no failover since has taken over 15 minutes. Letting the one with the later state win was tried on paper: a worker started on the old database, weeks after a real restore, would have disowned those weeks.
-So an unmarked copy that starts while the live workers are stopped is taken for a restore. The two are the same steps, and no rule can tell them apart. The cluster that loses says so, and fails `status --check`.
+An unmarked copy that starts while the live workers are stopped takes the same steps as a restore, and no rule can tell them apart. At first both got the archive. [Now neither does](bugs/r3-04-stale-copy-gets-the-archive.md), until an operator asks.
 
 The head also names the last cut, which makes the loss of an archive's end an error. It goes to two objects in turn, so neither is written more than once a second. It needs no conditional put.
 

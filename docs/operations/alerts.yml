@@ -118,6 +118,15 @@ groups:
         annotations:
           summary: A worker of a cluster that has a standby cannot read the archive, and stops serving after 30 s of that.
           action: Bring the archive back. If the standby will never be promoted, `leaseflow archive stop --abandon-standby` lets the cluster serve without it.
+      - alert: LeaseflowArchiveIsOff
+        expr: |
+          max(max_over_time(leaseflow_archive_lag_seconds[1d])) > 0
+            unless max(leaseflow_archive_lag_seconds) > 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: The cluster had an archive within the last day, and no worker keeps one now.
+          action: Run `leaseflow archive status`. If the store has gone back, see archive.md before you start it again.
 
       - alert: LeaseflowArchiveHasAGap
         expr: time() - leaseflow_archive_last_gap_timestamp_seconds < 3600

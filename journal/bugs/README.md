@@ -421,6 +421,9 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [Python refused an authority in the trusted form](r2-new-trusted-certificate-form-refused.md)
 - [`--create` vouched for a lost disk](r2-create-vouches-for-a-lost-disk.md)
 - [A late keeper replaced a base with another list of pages](r2-new-two-bases-under-one-name.md)
+- [An old copy of the store took the archive, and a restore gave its state](r3-04-stale-copy-gets-the-archive.md)
+- [A half-loaded cluster gave exports, and its queues were checked](r3-09-half-loaded-cluster-answers.md)
+- [A second restore of an archive revived a revoked token](r3-11-archive-gives-its-tokens-unasked.md)
 - [`tx` ignored extra arguments, and `workflow` unknown members](r2-new-tx-ignores-extra-arguments.md)
 - [The recipe to undo a deploy failed on secured clusters](r2-new-undo-recipe-has-one-token.md)
 - [Listings and exports left out keys whose renewal was still waiting](r2-new-waiting-renewal-hides-live-keys.md)

@@ -10,4 +10,4 @@
 
 **Cost.** If the archive hangs, a worker starts or wakes a second later.
 
-**Test.** `a_primary_that_cannot_answer_a_promotion_stops_and_passes_nothing_off_as_current`, `a_primary_that_is_started_after_a_promotion_begins_no_tenure_that_serves`, `a_standby_refuses_a_server_that_ignores_the_condition_of_a_put`.
+**Test.** `a_primary_that_cannot_answer_a_promotion_stops_and_passes_nothing_off_as_current`, `a_primary_that_is_started_after_a_promotion_begins_no_tenure_that_serves`, `an_archive_and_a_standby_refuse_a_server_that_ignores_the_condition_of_a_put`.

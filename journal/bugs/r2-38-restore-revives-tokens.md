@@ -27,7 +27,7 @@ An independent check of that fix found more:
 
 **Left.** If the store goes back and every node has restarted, nothing remembers the revocation.
 And an archive that looks like a lost cluster's gives its tokens unasked, though that cluster may have gone on: by an earlier restore, or by a stop while the archive was out of reach.
-Asking for `--with-tokens` always would end that. It would also break the plain restore after a disaster, which is promised to bring the tokens, so it was not done.
+Asking for `--with-tokens` always would end that. It would also break the plain restore after a disaster, which is promised to bring the tokens, so it was not done then. [It has been since](r3-11-archive-gives-its-tokens-unasked.md).
 
-**Tests.** `tokens_are_restored_unasked_only_from_a_source_that_has_every_revocation`, `a_token_stays_revoked_when_the_store_goes_back`.
+**Tests.** `no_source_gives_its_tokens_unasked_and_a_live_archive_gives_none_that_was_revoked`, `a_token_stays_revoked_when_the_store_goes_back`.
 `tokens_come_back_with_a_backup_and_none_that_was_revoked_with_an_archive` now passes the flag.

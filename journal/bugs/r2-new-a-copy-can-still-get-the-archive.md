@@ -9,9 +9,9 @@
 **Fix.** Every worker sees its cluster write each timeline, and remembers that through a failover. Each timeline has its first head, so a worker that missed some of its own disowns only the copy's.
 The previous release [can no longer open the archive](r2-new-older-standby-is-promoted-with-newer-code.md), and the audit disowns what one that had it open has written.
 
-**Still open.** A copy that starts while every live worker is stopped. Putting the right in the store would let an old database [disown a real restore's history](../archive-audits.md).
+**Left then**, and [fixed since](r3-04-stale-copy-gets-the-archive.md): a copy that starts while every live worker is stopped.
 
 **Cost.** One small object for each timeline, from cluster version 24. Workers that are left running on an old store take the archive from its restore, if that store comes back within 15 minutes.
 
 **Tests.** `a_worker_that_starts_afresh_takes_the_archive_back_from_a_copy`, `a_new_keeper_takes_the_archive_back_from_a_copy_and_disowns_only_what_that_wrote`, `a_timeline_that_was_written_with_no_heed_of_the_head_is_disowned`,
-and the simulation `a_live_cluster_takes_its_archive_back_from_a_copy_that_began_during_its_failover`. Expected to fail: `a_copy_that_starts_while_the_live_workers_are_stopped_leaves_the_archive_alone`.
+and the simulation `a_live_cluster_takes_its_archive_back_from_a_copy_that_began_during_its_failover`.

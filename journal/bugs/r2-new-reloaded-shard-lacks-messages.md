@@ -7,4 +7,4 @@ In one run, 35 of 269 timers did not run, and 36 ran twice. Every payment was th
 
 **Cause**, not confirmed. The reload links nothing, and leaves that to the check of the queues, which may have run too soon.
 
-**Open.** No fix was tried, and there is no test. The reload stays, since without it half of the payments were lost.
+**Fixed since**, by [checking only an open cluster](r3-09-half-loaded-cluster-answers.md). The reload stays, since without it half of the payments were lost.

@@ -8,6 +8,6 @@
 
 **Fix.** A base is written only if its name is free, and the later keeper takes the one that is there. If that is damaged, the timeline ends. A hash of the list in each load's name would only have turned the loss into a restore that cannot go on.
 
-**Cost.** One read before each base, for S3 servers that ignore `If-None-Match`. There, a keeper that is paused between that read and its write can still replace one. So can a worker of an earlier release.
+**Cost.** One read before each base, for S3 servers that ignore `If-None-Match`. There, a keeper that is paused between that read and its write can still replace one. So can a worker of an earlier release. [Such servers are now refused](r3-04-stale-copy-gets-the-archive.md), and that read is gone.
 
-**Test.** `a_keeper_that_is_late_with_a_base_leaves_the_one_that_another_has_written` and `a_base_is_not_replaced_by_a_server_that_takes_every_conditional_put`.
+**Test.** `a_keeper_that_is_late_with_a_base_leaves_the_one_that_another_has_written`.

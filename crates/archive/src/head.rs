@@ -4,7 +4,7 @@
 //! to `head-0` and `head-1` in turn.
 
 use futures::future::join;
-use leaseflow_protocol::archive::claim::Head;
+use leaseflow_protocol::archive::claim::{Head, Lineage};
 use object_store::path::Path;
 
 use crate::error::{Error, unless_lost};
@@ -49,6 +49,18 @@ impl Archive {
             }
         }
         Ok(heads.pop())
+    }
+
+    /// Stands in for the heads once both are lost: one of no keeper's at the last cut, and that cut's date.
+    pub async fn head_at_last_cut(&self) -> Result<Option<(Head, u64)>, Error> {
+        for timeline in self.timelines().await?.into_iter().rev() {
+            if let Some((tick, stored)) = self.last_whole_cut(timeline).await? {
+                let (lineage, clock_ms) = (Lineage::default(), tick.end_ms());
+                let head = Head { count: 0, lineage, clock_ms, timeline, last: Some(tick) };
+                return Ok(Some((head, stored.cut.unix_ms)));
+            }
+        }
+        Ok(None)
     }
 
     /// Writes it over the one before the last.

@@ -10,8 +10,9 @@ use leaseflow_protocol::access::TokenList;
 use leaseflow_protocol::membership::DeploymentId;
 use leaseflow_protocol::time::{TICK_MS, Tick, Timeline, calendar_time};
 
-use self::dates::last_dated_by;
+use self::dates::{Dated, crossings, last_dated_by};
 use crate::error::{Error, unless_lost};
+use crate::feed::Cursor;
 use crate::layout::{Base, Name, StoredCut, within};
 use crate::objects::Archive;
 use crate::survey::Stretch;
@@ -101,7 +102,7 @@ impl Archive {
     }
 
     /// The last cut at or before a time, or else the latest. A time that is in a gap, or after the
-    /// last cut, is refused. Only damage to what that cut needs is in its way.
+    /// last cut, or that two cuts have, is refused. Only damage to what that cut needs is in its way.
     pub async fn moment(&self, to_ms: Option<u64>) -> Result<Moment, Error> {
         let head = if to_ms.is_some() { self.head().await? } else { self.sure_head().await? };
         let (limit_ms, mut next_ms, mut has_later) = (to_ms.unwrap_or(u64::MAX), None, false);
@@ -125,10 +126,8 @@ impl Archive {
                 let last = last.unwrap_or_default().max(base.good_from);
                 let moment = self.last_by(timeline, base, last, limit_ms).await?;
                 let cut_ms = moment.cut.cut.unix_ms;
-                if to_ms.is_some_and(|to_ms| to_ms > cut_ms + NEAR_MS)
-                    && let Some(nearer) = self.nearer_before(&moment, limit_ms).await?
-                {
-                    return Ok(nearer);
+                if let Some(to_ms) = to_ms {
+                    self.check_is_the_only(&moment, to_ms).await?;
                 }
                 if moment.tick < last
                     || limit_ms <= cut_ms
@@ -144,6 +143,21 @@ impl Archive {
             Some(next_ms) => format!("the archive can restore nothing before {}", time(next_ms)),
             None => "the archive has no base, so nothing can be restored from it".to_owned(),
         })))
+    }
+
+    /// The last cut before a place in the feed. No clock bears on it.
+    pub async fn moment_before(&self, cursor: Cursor) -> Result<Moment, Error> {
+        let (timeline, tick) = (cursor.timeline, cursor.tick().previous());
+        let serves =
+            |it: &Stretch| it.timeline == timeline && (it.base.good_from..=it.last).contains(&tick);
+        let Some(Stretch { base, .. }) = self.stretches(timeline).await?.into_iter().rfind(serves)
+        else {
+            return Err(Error::Refused(format!(
+                "the archive cannot restore the cut before {cursor}: it is in a gap, or no longer \
+                 kept, or another archive's; pass a time instead"
+            )));
+        };
+        Ok(Moment { timeline, base, tick, cut: self.get(timeline, Name::Cut(tick)).await? })
     }
 
     /// Whether the archive's last cut stands for a later time. No cut was due before then, unless
@@ -190,26 +204,29 @@ impl Archive {
         Ok(unless_lost(self.check(last, Name::End).await)?.is_some())
     }
 
-    /// Fails if a cut of an earlier base is dated nearer to `limit_ms`. One of the two was then dated
-    /// by a wrong clock, and nothing says which. So that cut is given only for its very date.
-    async fn nearer_before(&self, found: &Moment, limit_ms: u64) -> Result<Option<Moment>, Error> {
-        let (mut nearest, mut nearest_ms) = (None, found.cut.cut.unix_ms);
-        for stretch in self.stretches(Timeline(0)).await?.into_iter().rev() {
-            let Stretch { timeline, base, last, last_ms } = stretch;
-            let is_earlier = (timeline, base.after) < (found.timeline, found.base.after);
-            if !is_earlier || base.good_from_ms > limit_ms || last_ms <= nearest_ms {
-                continue;
-            }
-            let moment = self.last_by(timeline, base, last, limit_ms).await?;
-            if moment.cut.cut.unix_ms > nearest_ms {
-                nearest_ms = moment.cut.cut.unix_ms;
-                nearest = Some(moment);
+    /// Fails if the clock also passed `limit_ms` at another cut, or stopped no further from it. One of
+    /// the two was then dated by a wrong clock, and nothing says which.
+    async fn check_is_the_only(&self, found: &Moment, limit_ms: u64) -> Result<(), Error> {
+        let found = (found.timeline, (found.tick, found.cut.cut.unix_ms));
+        let is_as_near = |(_, date_ms): Dated| (found.1.1..=limit_ms).contains(&date_ms);
+        let mut stretches = self.stretches(Timeline(0)).await?.into_iter().peekable();
+        while let Some(Stretch { timeline, base, last, last_ms }) = stretches.next() {
+            let ends = [(base.good_from, base.good_from_ms), (last, last_ms)];
+            let date_of = |tick| self.date_of(timeline, tick);
+            let passed = crossings(limit_ms, ends, date_of).await?.into_iter();
+            let passed = passed.filter(|[cut, next]| is_as_near(*cut) || next.1 - cut.1 <= NEAR_MS);
+            let is_last = stretches.peek().is_none_or(|next| next.timeline != timeline);
+            let end = Some(ends[1]).filter(|end| is_last && is_as_near(*end));
+            let mut cuts = passed.map(|[cut, _]| cut).chain(end).map(|cut| (timeline, cut));
+            if let Some(other) = cuts.find(|cut| *cut != found) {
+                return Err(ambiguous([other.min(found), other.max(found)]));
             }
         }
-        if nearest.is_some() && nearest_ms != limit_ms {
-            return Err(ambiguous(nearest_ms, found.cut.cut.unix_ms));
-        }
-        Ok(nearest)
+        Ok(())
+    }
+
+    async fn date_of(&self, timeline: Timeline, tick: Tick) -> Result<u64, Error> {
+        self.get(timeline, Name::Cut(tick)).await.map(|it: StoredCut| it.cut.unix_ms)
     }
 
     async fn last_by(
@@ -219,9 +236,7 @@ impl Archive {
         last: Tick,
         limit_ms: u64,
     ) -> Result<Moment, Error> {
-        let date_of = |tick| async move {
-            self.get(timeline, Name::Cut(tick)).await.map(|it: StoredCut| it.cut.unix_ms)
-        };
+        let date_of = |tick| self.date_of(timeline, tick);
         let (tick, loss) = last_dated_by(limit_ms, [base.good_from, last], date_of).await?;
         let cut: StoredCut = self.get(timeline, Name::Cut(tick)).await?;
         match loss.filter(|_| limit_ms >= cut.cut.unix_ms + TICK_MS) {
@@ -231,12 +246,13 @@ impl Archive {
     }
 }
 
-fn ambiguous(before_ms: u64, after_ms: u64) -> Error {
+fn ambiguous(cuts: [(Timeline, Dated); 2]) -> Error {
+    let [before, after] = cuts.map(|(timeline, (tick, date_ms))| {
+        format!("dated {}, pass --to {}", time(date_ms), Cursor::after(timeline, tick))
+    });
     Error::Refused(format!(
-        "the archive's clock went back, so it cannot tell which cut that time had; for one from \
-         before the clock did, pass --to {}, and for one from after, --to {}",
-        time(before_ms),
-        time(after_ms)
+        "the archive's clock went back, so it cannot tell which cut that time had; for the earlier \
+         cut, {before}; for the later, {after}"
     ))
 }
 

@@ -22,6 +22,8 @@ use crate::place::Place;
 use crate::threads::{aside, compute};
 use crate::{location, packing};
 
+/// The owner's. Standbys have another, since they may be allowed to write only among their own objects.
+const PROBE: &str = "probe";
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 /// Many objects are fetched at once, but half the cores are left to whatever else the process does.
@@ -102,6 +104,25 @@ impl Archive {
         }
     }
 
+    /// Refuses a server that ignores a put's condition, where a late keeper could replace a base.
+    pub async fn check_keeps_bases(&self) -> Result<(), Error> {
+        let effect = "a base could be replaced while it is being restored; keep the archive on one \
+                      that has conditional puts";
+        self.probe(PROBE, effect).await
+    }
+
+    /// Fails, and names the `effect`, if the empty object at `path` can be created twice.
+    pub(crate) async fn probe(&self, path: &str, effect: &str) -> Result<(), Error> {
+        self.check_owner().await?;
+        for _ in 0..2 {
+            if !self.put_first(path, Vec::new()).await? {
+                return Ok(());
+            }
+        }
+        let url = &self.url;
+        Err(Error::Refused(format!("the server of {url} ignores If-None-Match, so {effect}")))
+    }
+
     pub(crate) fn seed(&self, path: &Path) -> u64 {
         xxh3_64(format!("{}/{path}", self.owner).as_bytes())
     }
@@ -134,10 +155,7 @@ impl Archive {
 
     /// Gives the base that was first to take this name. Loads count its pages, so none replaces it.
     pub async fn put_base(&self, timeline: Timeline, base: Base) -> Result<Base, Error> {
-        // A server may ignore the condition of the put.
-        if let Some(first) = self.find(timeline, Name::Base(base.after)).await? {
-            return Ok(first);
-        }
+        self.check_keeps_bases().await?;
         let path = Name::Base(base.after).path(timeline);
         let (seed, items) = (self.seed(&path), [base.clone()]);
         let object = compute(move || packing::pack(items, seed)).await?;

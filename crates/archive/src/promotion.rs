@@ -56,17 +56,9 @@ impl Archive {
 
     /// Refuses a server that ignores a put's condition, where two standbys could both be promoted.
     pub async fn check_creates_once(&self) -> Result<(), Error> {
-        self.check_owner().await?;
-        for _ in 0..2 {
-            if !self.put_first(PROBE, Vec::new()).await? {
-                return Ok(());
-            }
-        }
-        Err(Error::Refused(format!(
-            "the server of {} ignores If-None-Match, so two standbys could be promoted; use one \
-             that has conditional puts, or restore the archive into a new cluster",
-            self.url
-        )))
+        let effect = "two standbys could be promoted; use one that has conditional puts, or restore \
+                      the archive into a new cluster";
+        self.probe(PROBE, effect).await
     }
 
     /// What the standby with this cluster id, or a copy of it, last wrote.

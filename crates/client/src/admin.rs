@@ -195,6 +195,11 @@ impl Client {
         self.lines("export", &format!("?prefix={}", encode(prefix))).await
     }
 
+    /// The same of a standby or an unfinished restore, though what that has loaded is no one cut.
+    pub async fn export_as_loaded(&self, prefix: &str) -> Result<Download, Error> {
+        self.lines("export", &format!("?as_loaded=true&prefix={}", encode(prefix))).await
+    }
+
     /// Share `number` of `count`, from 1, of an export of every key, and the name of its snapshot.
     /// Ask for one with no `snapshot`, and for the others with that name while it is being read.
     pub async fn export_share(

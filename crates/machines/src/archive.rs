@@ -10,7 +10,7 @@ mod span;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use leaseflow_protocol::archive::claim::Lineage;
+use leaseflow_protocol::archive::claim::{Lineage, NextHead, Predecessor};
 use leaseflow_protocol::archive::{
     Cut, Gap, Progress, Report, ReportedPortions, Scanned, Setting, Status, Uploaded,
 };
@@ -18,6 +18,7 @@ use leaseflow_protocol::self_describing::is_default;
 use leaseflow_protocol::standby::Following;
 use leaseflow_protocol::store::Shard;
 use leaseflow_protocol::time::{Archiving, Scanning, TICK_MS, Tick, Timeline};
+use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{Tenure, Value};
 use serde::{Deserialize, Serialize};
 
@@ -56,6 +57,10 @@ pub(crate) struct Archive {
     pub lineage: Lineage,
     #[serde(default, skip_serializing_if = "is_default")]
     pub guards: Guards,
+    #[serde(default, skip_serializing_if = "is_default")]
+    predecessor: Option<Predecessor>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    next_head: Option<NextHead>,
 }
 
 /// One timeline.
@@ -135,6 +140,8 @@ impl Archive {
             _ => self.span = Span { url, ..Span::default() },
         }
         (self.timeline, self.span.covered_ms) = (self.timeline.max(after), now.uptime_ms);
+        // Another archive counts its heads anew.
+        self.next_head = None;
         self.begin_timeline(keep_ms, members, now);
     }
 
@@ -169,12 +176,40 @@ impl Archive {
         self.span.trouble = trouble;
     }
 
-    pub(crate) fn yield_to_rival(&mut self) {
-        let trouble = format!(
-            "it was turned off, since another copy of this cluster writes {}; if this is the live \
-             one, stop the other and run `leaseflow archive start`, and if not, `leaseflow archive stop`",
-            self.span.url
-        );
+    pub(crate) fn begin_term(&mut self, keeper: u64, now: Now) {
+        self.lineage.begin(keeper, self.clock_ms(now), self.next_head);
+    }
+
+    pub(crate) fn announce(&mut self, next: NextHead) {
+        if self.lineage.keeper() == Some(next.keeper) {
+            // A head that was announced earlier may yet arrive.
+            let count = self.next_head.map_or(0, |known| known.count).max(next.count);
+            self.next_head.insert(next).count = count;
+        }
+    }
+
+    /// The lineage begins anew, so that the rival cannot take this cluster for a copy of itself.
+    pub(crate) fn succeed(&mut self, predecessor: Predecessor) {
+        (self.lineage, self.predecessor) = (Lineage::default(), Some(predecessor));
+    }
+
+    pub(crate) fn yield_to_rival(&mut self, version: ClusterVersion) {
+        let url = &self.span.url;
+        let trouble = if version >= ClusterVersion::PREDECESSORS {
+            format!(
+                "it was turned off, since this store is behind {url}: the store has gone back, or \
+                 another copy of this cluster writes there. If this is not the live cluster, run \
+                 `leaseflow archive stop`. If it is, stop any other, see `leaseflow tokens list` for \
+                 tokens to revoke again, and run `leaseflow archive start {url}`, which makes this \
+                 store's state the archive's latest"
+            )
+        } else {
+            format!(
+                "it was turned off, since another copy of this cluster writes {url}; if this is the \
+                 live one, stop the other and run `leaseflow archive start`, and if not, `leaseflow \
+                 archive stop`"
+            )
+        };
         self.settings += 1;
         (self.running, self.span) = (None, Span { trouble: Some(trouble), ..Span::default() });
     }
@@ -337,6 +372,8 @@ impl Archive {
             standby: self.standby.clone(),
             wall_ms: now.wall_ms,
             lineage: self.lineage.clone(),
+            predecessor: self.predecessor,
+            next_head: self.next_head,
             scanned_shards: shards.into_iter().flatten().filter(|it| it.is_whole).count(),
         }
     }

@@ -153,11 +153,16 @@ impl Meta {
                 self.membership.complete_succession(succession);
                 Reply::Done
             }
-            MetaRequest::NoteQueuesChecked => {
+            MetaRequest::NoteQueuesCheckedAt(checked) | MetaRequest::NoteNoQuotedIdsAt(checked)
+                if !self.membership.is_as(checked) =>
+            {
+                Reply::Done
+            }
+            MetaRequest::NoteQueuesChecked | MetaRequest::NoteQueuesCheckedAt(_) => {
                 self.membership.note_queues_checked();
                 Reply::Done
             }
-            MetaRequest::NoteNoQuotedIds => {
+            MetaRequest::NoteNoQuotedIds | MetaRequest::NoteNoQuotedIdsAt(_) => {
                 self.membership.note_no_quoted_ids();
                 Reply::Done
             }

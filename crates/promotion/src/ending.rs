@@ -39,7 +39,11 @@ pub fn after_going_back(
         _ => return None,
     };
     let opening = match followed.opening {
-        Some(Opening::At { .. }) if !is_ended_everywhere => return doubted(load.source.clone()),
+        Some(Opening::At { timeline, cut, is_whole }) if !is_ended_everywhere => {
+            // A shard that has served is loaded again without what clients wrote there.
+            let is_whole = is_whole && load.stage == Ending;
+            return doubted(source_with(&followed, Opening::At { timeline, cut, is_whole }));
+        }
         Some(_) => return None,
         None if load.stage == Ended && !is_ended_everywhere => Opening::Torn,
         None => opening_of(&followed, following),

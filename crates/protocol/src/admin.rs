@@ -74,6 +74,9 @@ pub struct KeyQuery {
     pub reverse: bool,
     /// Adds `values` to the page, one for each key.
     pub values: bool,
+    /// Lists a standby or an unfinished restore, though what that has loaded is no one cut.
+    #[serde(skip_serializing_if = "crate::self_describing::is_default")]
+    pub as_loaded: bool,
 }
 
 impl KeyPage {

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use self::claim::Lineage;
+use self::claim::{Lineage, NextHead, Predecessor};
 use crate::access::TokenHash;
 use crate::guard::GuardRequest;
 use crate::membership::DeploymentId;
@@ -92,6 +92,10 @@ pub enum ArchiveRequest {
     Absent(Timeline, Option<String>),
     /// About the lease under which this cluster serves.
     Guard(GuardRequest),
+    /// Lets this cluster succeed a rival, unless [`Progress::settings`] has risen from this number.
+    Succeed(Predecessor, u64),
+    /// Notes a head before it is written, if its keeper's term lasts.
+    Announce(Timeline, NextHead),
 }
 
 impl ArchiveRequest {
@@ -108,6 +112,7 @@ impl ArchiveRequest {
             | Self::Standby(StandbyRequest::WantGuard(_) | StandbyRequest::Guarded(_)) => {
                 ClusterVersion::GUARDS
             }
+            Self::Succeed(..) | Self::Announce(..) => ClusterVersion::PREDECESSORS,
             _ => ClusterVersion::ARCHIVE,
         }
     }
@@ -237,7 +242,7 @@ pub struct Status {
     pub gaps: Vec<Gap>,
     /// The workers whose uploads the next cut has been waiting for.
     pub waiting_for: Vec<String>,
-    /// Why it vouches for no time at all: the archive is not at its URL, or another cluster writes it.
+    /// Why it vouches for no time at all: the archive is not at its URL, or another cluster wrote it.
     #[serde(default, skip_serializing_if = "is_default")]
     pub trouble: Option<String>,
     /// Whether the cluster serves only under a [lease](crate::guard), since it has a standby.
@@ -295,6 +300,12 @@ pub struct Progress {
     /// Who has kept the archive.
     #[serde(default, skip_serializing_if = "is_default")]
     pub lineage: Lineage,
+    /// The rival that this cluster may succeed.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub predecessor: Option<Predecessor>,
+    /// The last that was [announced](ArchiveRequest::Announce) since the archive was turned on.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub next_head: Option<NextHead>,
 }
 
 crate::self_describing!(Progress);

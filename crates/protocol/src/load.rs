@@ -45,6 +45,15 @@ impl Load {
     /// What [`Self::parts`] is while it is [in doubt](Self::is_in_doubt).
     pub const PARTS_UNKNOWN: u64 = u64::MAX;
 
+    /// What it is once a restore has loaded every part, and keeps the cluster closed.
+    pub const PARTS_ALL: u64 = u64::MAX - 1;
+
+    /// Whether the records may have some commits and lack earlier ones, since more is to be loaded.
+    pub fn is_partial(&self) -> bool {
+        let has_all = self.stage == LoadStage::Loading && self.parts == Self::PARTS_ALL;
+        self.stage.is_closed() && !has_all
+    }
+
     /// Whether the workers do it by themselves.
     pub fn is_standby(&self) -> bool {
         self.source.starts_with(STANDBY_SOURCE)

@@ -204,7 +204,21 @@ crate::self_describing!(View);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AwaitedClocks(pub Vec<String>);
 
+/// Which records a check has scanned. A load or a new incarnation of the store makes them others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checked {
+    /// That of the [load](View::load).
+    pub load_revision: u64,
+    /// [That of the incarnation](View::salt).
+    pub salt: u32,
+}
+
 impl View {
+    /// What a check that begins now would scan.
+    pub fn checked(&self) -> Checked {
+        Checked { load_revision: self.load.as_ref().map_or(0, |it| it.revision), salt: self.salt }
+    }
+
     /// Whether nothing may run, because a restore has not ended, or a standby was promoted.
     #[inline]
     pub fn is_closed(&self) -> bool {

@@ -68,7 +68,7 @@ pub enum Opening {
         timeline: Timeline,
         /// their last cut,
         cut: Tick,
-        /// and whether that has all that the primary ever committed.
+        /// and whether that has all that the primary ever committed, and no shard has lost a later commit.
         is_whole: bool,
     },
     /// Nothing. One had gone back before any cut was noted here, so it may have served since, and a

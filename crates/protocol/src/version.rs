@@ -82,6 +82,11 @@ impl ClusterVersion {
     pub const EVENT_STAMPS: Self = Self(26);
     /// A query keeps its id as it is forwarded, and looks that up.
     pub const QUERY_IDS: Self = Self(26);
+    /// `archive start` names [the rival](crate::archive::claim::Predecessor) that a store may succeed,
+    /// and a keeper announces [each head](crate::archive::claim::NextHead).
+    pub const PREDECESSORS: Self = Self(26);
+    /// The note of a check of the queues names [what it checked](crate::membership::Checked).
+    pub const NAMED_CHECKS: Self = Self(26);
     /// The last release's. A worker serves no earlier one: it raises such a cluster to this first.
     pub const OLDEST_SERVED: Self = Self(25);
     /// The last of these.

@@ -69,8 +69,9 @@ impl Uploads {
     pub(crate) async fn open(&self, archiving: &Archiving) -> Result<Archive, Error> {
         let (archive, began) = (self.reach(archiving).await?, Instant::now());
         while *self.opened.lock() != Some(archiving.timeline) {
-            self.check_may_write(&archive.identity().await?)?;
-            if self.is_claimed(&archive, archiving.timeline).await? {
+            let identity = archive.identity().await?;
+            self.check_may_write(&identity)?;
+            if self.is_claimed(&archive, &identity, archiving.timeline).await? {
                 *self.opened.lock() = Some(archiving.timeline);
             } else if began.elapsed() < HEAD_WAIT_MAX {
                 sleep(POLL_INTERVAL).await;
@@ -93,12 +94,16 @@ impl Uploads {
         Ok(())
     }
 
-    async fn is_claimed(&self, archive: &Archive, timeline: Timeline) -> Result<bool, Error> {
-        let Some(head) = archive.head().await? else { return Ok(true) };
+    async fn is_claimed(
+        &self,
+        archive: &Archive,
+        identity: &Identity,
+        timeline: Timeline,
+    ) -> Result<bool, Error> {
+        let Some(head) = archive.head().await? else { return Ok(!identity.has_head) };
         let status = Request::Meta(MetaRequest::Archive(ArchiveRequest::Status));
         let Reply::Archive(now) = ask(self.store.as_ref(), status).await else { return Ok(false) };
-        // With no lineage, the keeper may be of a release that knows nothing of heads.
-        Ok(now.lineage.is_empty() || head.timeline >= timeline && is_own(Some(&head), &now))
+        Ok(head.timeline >= timeline && is_own(Some(&head), &now))
     }
 
     pub(crate) async fn put(&self, upload: Upload) -> UploadOutcome {

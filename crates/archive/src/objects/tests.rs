@@ -1,11 +1,15 @@
 use std::fs;
 use std::future::poll_fn;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
 use std::os::unix::fs::symlink;
+use std::sync::mpsc::channel;
 use std::task::Poll;
 use std::time::Duration;
 
 use futures::FutureExt;
 use leaseflow_protocol::time::Tick;
+use object_store::aws::AmazonS3Builder;
 use object_store::memory::InMemory;
 use tokio::time::timeout;
 
@@ -55,21 +59,29 @@ async fn a_listing_is_whole_or_fails_and_a_patient_reader_waits_for_it() {
 }
 
 #[tokio::test]
-async fn a_base_is_not_replaced_by_a_server_that_takes_every_conditional_put() {
-    // Those go to a bucket of their own, where no name is taken.
-    let taken = Arc::new(InMemory::new());
-    let archive =
-        Archive::at(Place { store: taken.clone(), ..Place::of(Arc::new(InMemory::new())) }, "", "");
-    let base = |page| Base {
-        after: Tick(1),
-        good_from: Tick(2),
-        good_from_ms: 0,
-        pages: vec![page],
-        keys: 0,
-    };
-    archive.put(Timeline(1), Name::Base(Tick(1)), [base(1)]).await.unwrap();
-    assert_eq!(archive.put_base(Timeline(1), base(2)).await, Ok(base(1)));
-    assert_eq!(taken.list(None).count().await, 0);
+async fn no_base_is_written_to_a_server_that_takes_every_conditional_put() {
+    let (listener, (sender, requests)) = (TcpListener::bind("127.0.0.1:0").unwrap(), channel());
+    let server = AmazonS3Builder::new()
+        .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
+        .with_allow_http(true)
+        .with_bucket_name("bucket")
+        .with_access_key_id("tester")
+        .with_secret_access_key("only-for-tests");
+    std::thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            let lines = BufReader::new(&stream).lines().map_while(Result::ok);
+            sender.send(String::from_iter(lines.take_while(|line| !line.is_empty()))).unwrap();
+            write!(stream, "HTTP/1.1 200 -\r\nETag: 1\r\nConnection: close\r\n\r\n").unwrap();
+        }
+    });
+    // Only conditional puts go to that server.
+    let store = Arc::new(server.build().unwrap());
+    let archive = Archive { store, ..Archive::at(Place::of(Arc::new(InMemory::new())), "", "") };
+    archive.put_identity(Default::default()).await.unwrap();
+    let base = Base { after: Tick(1), good_from: Tick(2), good_from_ms: 0, pages: vec![], keys: 0 };
+    let refusal = archive.put_base(Timeline(1), base).await.unwrap_err();
+    assert!(refusal.to_string().contains("ignores If-None-Match"), "{refusal}");
+    assert!(requests.try_iter().all(|request| request.starts_with("PUT /bucket/probe ")));
 }
 
 #[tokio::test]

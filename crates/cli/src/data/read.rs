@@ -47,15 +47,24 @@ pub(crate) struct KeysArgs {
     /// Print each name as a JSON string, which is exact even if it has control characters.
     #[arg(long)]
     json: bool,
+    /// List a standby or an unfinished restore, though what it has loaded is no one cut.
+    #[arg(long)]
+    as_loaded: bool,
     #[command(flatten)]
     remote: Remote,
 }
 
 pub(crate) async fn keys(args: KeysArgs) -> Result<()> {
-    let KeysArgs { prefix, limit, start, reverse, values, json, remote } = args;
+    let KeysArgs { prefix, limit, start, reverse, values, json, as_loaded, remote } = args;
     let client = remote.connect().await?;
-    let mut query =
-        KeyQuery { prefix: prefix.unwrap_or_default(), start, limit: None, reverse, values };
+    let mut query = KeyQuery {
+        prefix: prefix.unwrap_or_default(),
+        start,
+        limit: None,
+        reverse,
+        values,
+        as_loaded,
+    };
     if query.start.is_some() {
         // Only a page with no start brings the records up to date, for every page after it.
         client
@@ -95,6 +104,9 @@ pub(crate) struct ExportArgs {
     /// Once it is whole, write here the cursor from which `changes --after` continues it exactly.
     #[arg(long, value_name = "FILE")]
     cursor_file: Option<PathBuf>,
+    /// Export a standby or an unfinished restore, though what it has loaded is no one cut.
+    #[arg(long, conflicts_with = "cursor_file")]
+    as_loaded: bool,
     #[command(flatten)]
     remote: Remote,
 }
@@ -113,6 +125,7 @@ pub(crate) async fn export(args: ExportArgs) -> Result<()> {
     let (client, prefix) = (args.remote.connect().await?, args.prefix.unwrap_or_default());
     let (mut chunks, cursor) = match args.cursor_file {
         Some(_) => client.export_with_cursor(&prefix).await?,
+        None if args.as_loaded => (client.export_as_loaded(&prefix).await?, String::new()),
         None => (client.export(&prefix).await?, String::new()),
     };
     while let Some(chunk) = chunks.try_next().await? {

@@ -6,12 +6,17 @@
 //!
 //! An upgrade or a load is checked too, for what the first release stored: placeholders that do not
 //! say which timer waits, and ids with quotes.
+//!
+//! Only an open cluster is checked, and a check counts only for the load that it began with. A scan of
+//! a shard that is being loaded would miss chunks that nothing else links.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use leaseflow_protocol::id::{Posted, is_incomplete, placeholder};
+use leaseflow_protocol::membership::{Checked, View};
 use leaseflow_protocol::store::{MetaRequest, RecordRequest, Reply, Request, Shard};
+use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{Fingerprint, Key, Space, Value};
 
 use super::host::{Host, sleep, step};
@@ -48,20 +53,42 @@ impl Queues {
 
     fn is_check_due(&self) -> bool {
         let state = self.state();
-        state.view.has_unchecked_queues && state.departures().is_some()
+        state.view.has_unchecked_queues && !state.view.is_closed() && state.departures().is_some()
     }
 
     /// `None` if it is not, or no longer, this worker's to do.
     pub(crate) async fn check_if_due(&self, host: &impl Host) -> Option<()> {
         let view = Arc::clone(&self.state().view);
         if view.has_quoted_ids && !self.has_quoted_ids(host).await? {
-            let none = Request::Meta(MetaRequest::NoteNoQuotedIds);
-            self.insist(host, || host.call_store(none.clone())).await?;
+            self.note(host, &view, MetaRequest::NoteNoQuotedIds, MetaRequest::NoteNoQuotedIdsAt)
+                .await?;
         }
         self.sweep_every_outbox(host).await?;
         self.link_every_chunk(host).await?;
-        let done = Request::Meta(MetaRequest::NoteQueuesChecked);
-        self.insist(host, || host.call_store(done.clone())).await.map(drop)
+        self.note(host, &view, MetaRequest::NoteQueuesChecked, MetaRequest::NoteQueuesCheckedAt)
+            .await
+    }
+
+    /// Tells the store what a check has found, unless the records are others than when it `began`.
+    async fn note(
+        &self,
+        host: &impl Host,
+        began: &View,
+        plain: MetaRequest,
+        named: fn(Checked) -> MetaRequest,
+    ) -> Option<()> {
+        let checked = began.checked();
+        let note =
+            if began.version >= ClusterVersion::NAMED_CHECKS { named(checked) } else { plain };
+        let tell = || async {
+            let is_current = self.state().view.checked() == checked;
+            if is_current {
+                host.call_store(Request::Meta(note.clone())).await.map(drop)
+            } else {
+                Some(())
+            }
+        };
+        self.insist(host, tell).await
     }
 
     /// Until it is known that there are none, each run claims a second key for its id.

@@ -68,6 +68,23 @@ impl Worker<'_> {
 }
 
 #[test]
+fn a_check_that_began_before_a_load_ended_does_not_count_for_it() {
+    let world = RefCell::new(World::new());
+    let [a, ..] = workers(&world);
+    let view = || world.borrow().copy_of_store().meta().view();
+    let note = |checked| {
+        for note in [MetaRequest::NoteQueuesCheckedAt, MetaRequest::NoteNoQuotedIdsAt] {
+            finish(a.call_store(Request::Meta(note(checked))));
+        }
+        [view().has_unchecked_queues, view().has_quoted_ids]
+    };
+    let early = view().checked();
+    a.restore(Writes::new(), Vec::new());
+    assert_eq!(note(early), [true; 2]);
+    assert_eq!(note(view().checked()), [false; 2]);
+}
+
+#[test]
 fn an_event_that_a_restore_has_yet_to_load_is_not_said_to_be_acknowledged() {
     let world = RefCell::new(World::new());
     let [a, ..] = workers(&world);

@@ -70,6 +70,9 @@ impl Membership {
                 self.archive.set(setting, after, self.tenures(), self.now());
                 self.revision += 1;
             }
+            ArchiveRequest::Succeed(predecessor, seen) if seen == self.archive.settings => {
+                self.archive.succeed(predecessor);
+            }
             ArchiveRequest::Scan(timeline, after) if self.archive.is_in(timeline) => {
                 self.archive.begin_scan(after);
             }
@@ -100,8 +103,10 @@ impl Membership {
     fn hear_keeper(&mut self, request: ArchiveRequest) {
         match request {
             ArchiveRequest::Keep(tenure, keeper) if self.oldest() == Some(tenure) => {
-                let clock_ms = self.archive.clock_ms(self.now());
-                self.archive.lineage.begin(keeper, clock_ms);
+                self.archive.begin_term(keeper, self.now());
+            }
+            ArchiveRequest::Announce(timeline, next) if self.archive.is_in(timeline) => {
+                self.archive.announce(next);
             }
             ArchiveRequest::Lost(timeline, gap) if self.archive.is_in(timeline) => {
                 let reason = gap.reason.clone();
@@ -120,7 +125,7 @@ impl Membership {
                 self.break_timeline("another copy of this cluster wrote the archive");
             }
             ArchiveRequest::Yield(timeline) if self.archive.is_in(timeline) => {
-                self.archive.yield_to_rival();
+                self.archive.yield_to_rival(self.version);
                 self.revision += 1;
             }
             ArchiveRequest::Absent(timeline, why) if self.archive.is_in(timeline) => {

@@ -7,6 +7,7 @@
 
 use std::mem;
 
+use leaseflow_protocol::membership::Checked;
 use leaseflow_protocol::membership::ExpiryReason;
 use leaseflow_protocol::store::{Incarnation, Succession, Traces};
 use leaseflow_protocol::version::ClusterVersion;
@@ -63,6 +64,11 @@ impl Membership {
             self.has_unchecked_queues = done.earlier > Tenure(0);
         }
         self.revision += 1;
+    }
+
+    /// Whether a check that scanned this says anything of the records as they are now.
+    pub(crate) fn is_as(&self, Checked { load_revision, salt }: Checked) -> bool {
+        (load_revision, salt) == (self.load.revision, self.salt)
     }
 
     pub(crate) fn note_queues_checked(&mut self) {

@@ -4,7 +4,7 @@
 //! with any of the others' steps between those. The live one fails over and is cut off at random.
 
 use leaseflow_machines::Meta;
-use leaseflow_protocol::archive::claim::{Claim, Head, SILENCE_MS, Verdict};
+use leaseflow_protocol::archive::claim::{Claim, Head, NextHead, Predecessor, SILENCE_MS, Verdict};
 use leaseflow_protocol::archive::{ArchiveRequest, Progress, Setting};
 use leaseflow_protocol::membership::Profile;
 use leaseflow_protocol::standby::Pulse;
@@ -19,6 +19,7 @@ const STEP_MS: u64 = 100;
 #[derive(Default)]
 struct Cluster {
     meta: Meta,
+    keeper: u64,
     claim: Claim,
     read: Option<Option<Head>>,
     unwritten: Option<Head>,
@@ -37,15 +38,33 @@ impl Cluster {
         let [name, url, peer_address] = [keeper; 3].map(|it| it.to_string());
         let (lease_timeout_ms, program) = (600_000, Program::default());
         let profile = Profile { name, url, peer_address, lease_timeout_ms, program };
-        let Reply::Begun(tenure, _) = meta.apply(MetaRequest::Begin { profile, nonce: 0 }, now_ms)
-        else {
-            panic!("no tenure began");
-        };
-        let mut cluster = Self { meta, ..Self::default() };
+        meta.apply(MetaRequest::Begin { profile, nonce: 0 }, now_ms);
+        let mut cluster = Self { meta, keeper, ..Self::default() };
         let setting = Some(Setting { url: "url".into(), keep_ms: u64::MAX });
         cluster.ask(ArchiveRequest::Set { setting, after: Timeline(0), seen: 0, by: None }, now_ms);
-        cluster.ask(ArchiveRequest::Keep(tenure, keeper), now_ms);
+        cluster.begin_term(now_ms);
         cluster
+    }
+
+    fn begin_term(&mut self, now_ms: u64) {
+        let tenure = self.meta.view().live().next().unwrap().tenure;
+        self.ask(ArchiveRequest::Keep(tenure, self.keeper), now_ms);
+    }
+
+    /// Another keeper begins in the same incarnation, and remembers nothing.
+    fn replace_keeper(&mut self, keeper: u64, now_ms: u64) {
+        *self = Self { meta: self.meta.clone(), keeper, ..Self::default() };
+        self.begin_term(now_ms);
+    }
+
+    /// What an operator's `archive start` does, once the cluster has yielded to `rival`.
+    fn succeed(&mut self, rival: &Head, now_ms: u64) {
+        let Progress { settings: seen, archiving, .. } = self.ask(ArchiveRequest::Status, now_ms);
+        assert_eq!(archiving, None);
+        self.ask(ArchiveRequest::Succeed(Predecessor::at(rival), seen), now_ms);
+        let setting = Some(Setting { url: "url".into(), keep_ms: u64::MAX });
+        self.ask(ArchiveRequest::Set { setting, after: rival.timeline, seen, by: None }, now_ms);
+        self.begin_term(now_ms);
     }
 
     fn ask(&mut self, request: ArchiveRequest, now_ms: u64) -> Progress {
@@ -56,7 +75,8 @@ impl Cluster {
     }
 
     fn step(&mut self, archive: &mut Option<Head>, pulse: Option<Pulse>, now_ms: u64) {
-        let Progress { archiving, lineage, .. } = self.ask(ArchiveRequest::Status, now_ms);
+        let progress = self.ask(ArchiveRequest::Status, now_ms);
+        let Progress { archiving, lineage, .. } = progress.clone();
         let Some((timeline, clock_ms)) = archiving.map(|it| (it.timeline, it.clock_ms)) else {
             return;
         };
@@ -66,15 +86,18 @@ impl Cluster {
             return *archive = Some(head);
         }
         let Some(head) = self.read.take() else { return self.read = Some(archive.clone()) };
-        let (count, theirs) =
-            head.as_ref().map(|it| (it.count + 1, it.timeline)).unwrap_or_default();
-        match self.claim.judge((head.as_ref(), pulse), (&lineage, clock_ms), now_ms) {
+        let theirs = head.as_ref().map(|it| it.timeline).unwrap_or_default();
+        match self.claim.judge((head.as_ref(), pulse), &progress, now_ms) {
             Verdict::Wait => {}
             Verdict::Yield => drop(self.ask(ArchiveRequest::Yield(timeline), now_ms)),
             Verdict::Succeed | Verdict::TakeBack(_) if theirs >= timeline => {
                 self.ask(ArchiveRequest::Overtake(timeline, (theirs, 0)), now_ms);
             }
-            _ => self.unwritten = Some(Head { count, lineage, clock_ms, timeline, last: None }),
+            _ => {
+                let next @ NextHead { count, .. } = NextHead::after(head.as_ref(), self.keeper);
+                self.ask(ArchiveRequest::Announce(timeline, next), now_ms);
+                self.unwritten = Some(Head { count, lineage, clock_ms, timeline, last: None });
+            }
         }
     }
 }
@@ -149,6 +172,20 @@ impl World {
         }
     }
 
+    /// The live cluster is cut off, and a copy that has all of the archive starts among older ones.
+    fn start_an_exact_copy(&mut self) {
+        self.is_cut_off = true;
+        let copy = Cluster::start_on(self.live.meta.clone(), self.dice.random(), self.now_ms);
+        self.copies.push(copy);
+        self.start_copies();
+    }
+
+    /// The live cluster's store has been restored, and an operator starts its archive again.
+    fn start_again(&mut self) {
+        self.run_for(SILENCE_MS);
+        self.live.succeed(self.head.as_ref().unwrap(), self.now_ms);
+    }
+
     fn assert_only_the_live_one_writes(&mut self, seed: u64) {
         self.run_for(2 * SILENCE_MS);
         let is_on = |cluster: &Cluster| cluster.meta.view().archive.is_some();
@@ -172,8 +209,7 @@ fn no_copy_writes_an_archive_that_the_live_cluster_does() {
 fn a_live_cluster_that_was_cut_off_takes_its_archive_back_from_a_copy() {
     for seed in 0..200 {
         let mut world = World::new(seed);
-        world.is_cut_off = true;
-        world.start_copies();
+        world.start_an_exact_copy();
         world.run_for(2 * SILENCE_MS);
         assert!(world.copies.iter().any(|copy| copy.heads_written > 0), "seed {seed}");
         world.is_cut_off = false;
@@ -182,12 +218,81 @@ fn a_live_cluster_that_was_cut_off_takes_its_archive_back_from_a_copy() {
 }
 
 #[test]
-fn a_failover_goes_on_archiving_at_once_and_a_restore_after_the_silence() {
+fn no_store_that_is_behind_writes_the_archive_however_long_the_live_one_is_away() {
+    for seed in 0..200 {
+        let mut world = World::new(seed);
+        world.is_cut_off = true;
+        world.start_copies();
+        world.run_for(4 * SILENCE_MS);
+        assert!(world.copies.iter().all(|copy| copy.heads_written == 0), "seed {seed}");
+        // Its workers were stopped, so they remember nothing.
+        world.live = Cluster::start_on(world.live.meta.clone(), world.dice.random(), world.now_ms);
+        world.is_cut_off = false;
+        world.assert_only_the_live_one_writes(seed);
+    }
+}
+
+#[test]
+fn old_disks_do_not_catch_up_with_the_archive_by_letting_their_clock_run() {
+    for seed in 0..200 {
+        let mut world = World::new(seed);
+        let (meta, keeper) = (world.live.meta.clone(), world.live.keeper);
+        let mut copy = Cluster { meta, keeper, ..Cluster::default() };
+        world.run_for(2000);
+        world.is_cut_off = true;
+        // It is no new incarnation, so its last term lasts until that keeper's lease has run out.
+        for _ in 0..100 {
+            world.run_for(STEP_MS);
+            copy.ask(ArchiveRequest::Status, world.now_ms);
+        }
+        copy.replace_keeper(world.dice.random(), world.now_ms);
+        world.copies.push(copy);
+        world.run_for(2 * SILENCE_MS);
+        assert_eq!(world.copies[0].heads_written, 0, "seed {seed}");
+    }
+}
+
+#[test]
+fn the_archive_stays_on_however_many_keepers_in_a_row_write_no_head() {
+    for seed in 0..200 {
+        let mut world = World::new(seed);
+        for _ in 0..100 {
+            world.now_ms += STEP_MS;
+            world.live.replace_keeper(world.dice.random(), world.now_ms);
+            // It ends before it has read the head, or has judged it, or has written the next.
+            for _ in 0..world.dice.random_range(0..=seed % 3) {
+                world.live.step(&mut world.head, None, world.now_ms);
+            }
+        }
+        world.assert_only_the_live_one_writes(seed);
+    }
+}
+
+#[test]
+fn a_failover_goes_on_archiving_at_once_and_a_restore_once_an_operator_asks() {
     for seed in 0..200 {
         let mut world = World::new(seed);
         assert!(world.live.heads_written > 0, "seed {seed}");
         world.live = world.start_on_a_dump();
+        world.start_again();
+        assert_eq!(world.live.heads_written, 0, "seed {seed}");
+        world.perhaps_fail_over();
         world.assert_only_the_live_one_writes(seed);
+    }
+}
+
+#[test]
+fn an_operators_order_is_void_once_the_rival_has_gone_on() {
+    for seed in 0..200 {
+        let mut world = World::new(seed);
+        let mut copy = world.start_on_a_dump();
+        (0..2).for_each(|_| copy.step(&mut world.head, None, world.now_ms));
+        copy.succeed(world.head.as_ref().unwrap(), world.now_ms);
+        world.run_for(SILENCE_MS);
+        world.is_cut_off = true;
+        world.copies.push(copy);
+        world.run_for(4 * SILENCE_MS);
+        assert_eq!(world.copies[0].heads_written, 0, "seed {seed}");
     }
 }
 
@@ -195,8 +300,7 @@ fn a_failover_goes_on_archiving_at_once_and_a_restore_after_the_silence() {
 fn a_live_cluster_takes_its_archive_back_from_a_copy_that_began_during_its_failover() {
     for seed in 0..200 {
         let mut world = World::new(seed);
-        world.is_cut_off = true;
-        world.start_copies();
+        world.start_an_exact_copy();
         world.run_for(2 * SILENCE_MS);
         (0..3).for_each(|_| world.perhaps_fail_over());
         world.is_cut_off = false;
@@ -213,6 +317,7 @@ fn a_restored_cluster_goes_on_however_late_its_last_head_arrives() {
         }
         let (late, restored) = (world.live.unwritten.take(), world.start_on_a_dump());
         world.carry_on_with(restored);
+        world.start_again();
         world.run_for(seed * STEP_MS);
         world.head = late;
         world.assert_only_the_live_one_writes(seed);
@@ -222,7 +327,9 @@ fn a_restored_cluster_goes_on_however_late_its_last_head_arrives() {
 #[test]
 fn a_live_cluster_that_needs_long_for_each_head_does_not_look_ended() {
     let mut world = World::new(0);
-    let copy = world.start_on_a_dump();
+    let mut copy = world.start_on_a_dump();
+    (0..2).for_each(|_| copy.step(&mut world.head, None, world.now_ms));
+    copy.succeed(world.head.as_ref().unwrap(), world.now_ms);
     world.copies.push(copy);
     for nonce in 0..200 {
         world.pulse = Some(Pulse { tick: Default::default(), nonce });
@@ -234,13 +341,15 @@ fn a_live_cluster_that_needs_long_for_each_head_does_not_look_ended() {
 }
 
 #[test]
-fn a_worker_that_is_started_on_the_old_store_does_not_displace_the_restored_one() {
+fn the_old_store_does_not_displace_the_restored_one_even_if_its_workers_ran_on() {
     for seed in 0..200 {
         let mut world = World::new(seed);
-        let old = world.live.meta.clone();
-        world.live = world.start_on_a_dump();
+        let restored = world.start_on_a_dump();
+        let old = std::mem::replace(&mut world.live, restored);
+        world.start_again();
         world.run_for(2 * SILENCE_MS);
-        world.copies.push(Cluster::start_on(old, world.dice.random(), world.now_ms));
+        let restarted = Cluster::start_on(old.meta.clone(), world.dice.random(), world.now_ms);
+        world.copies.extend([restarted, Cluster { read: None, unwritten: None, ..old }]);
         world.assert_only_the_live_one_writes(seed);
     }
 }

@@ -169,6 +169,10 @@ pub enum MetaRequest {
     ReportReserveSpent,
     /// As [`Self::Clocks`], from a worker that can also take [`Reply::LoneClock`].
     Testify(Option<(Tenure, u64, u64)>, super::Basis),
+    /// As [`Self::NoteQueuesChecked`], if the cluster is still as it was checked. → [`Reply::Done`]
+    NoteQueuesCheckedAt(crate::membership::Checked),
+    /// The same for [`Self::NoteNoQuotedIds`].
+    NoteNoQuotedIdsAt(crate::membership::Checked),
 }
 
 impl Request {
@@ -208,6 +212,9 @@ impl MetaRequest {
             Self::Clocks(_) => ClusterVersion::TIME_BOUNDS,
             Self::Testify(..) => ClusterVersion::SECOND_CLOCKS,
             Self::BeginAmong(..) => ClusterVersion::ZONES,
+            Self::NoteQueuesCheckedAt(_) | Self::NoteNoQuotedIdsAt(_) => {
+                ClusterVersion::NAMED_CHECKS
+            }
             Self::NoteQueuesChecked => ClusterVersion::SALTS,
             Self::NoteNoQuotedIds => ClusterVersion::QUOTED_IDS,
             Self::RaiseVersionFloor { .. } => ClusterVersion::BASE,

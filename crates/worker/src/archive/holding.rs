@@ -3,10 +3,11 @@
 //! The rules are those of [`claim`](leaseflow_protocol::archive::claim). This carries them out.
 
 use leaseflow_archive::{Archive, Error, Identity, Name, unless_lost};
-use leaseflow_protocol::archive::claim::{Claim, Head, Verdict};
-use leaseflow_protocol::archive::{ArchiveRequest, Progress, Setting};
+use leaseflow_protocol::archive::claim::{Claim, Head, NextHead, Verdict};
+use leaseflow_protocol::archive::{ArchiveRequest, Progress};
 use leaseflow_protocol::standby::Pulse;
 use leaseflow_protocol::time::{Archiving, Tick, Timeline};
+use leaseflow_protocol::version::ClusterVersion;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
 use super::progress::tell;
@@ -104,18 +105,11 @@ impl Holder {
     ) -> Result<Option<Hold>, Error> {
         let look = self.look(shell, archive, timeline).await;
         let hold = look.inspect_err(|_| self.claim_to(url).handle_failure(steady_ms()))?;
-        let Progress { archiving, lineage, .. } = &hold.progress;
-        let Some(now) = archiving.as_ref().filter(|now| now.timeline == timeline) else {
-            return Ok(None);
-        };
-        if lineage.keeper() != Some(self.keeper) && !lineage.is_empty() {
+        if !self.keeps(timeline, &hold.progress) {
             return Ok(None);
         }
-        let verdict = self.claim_to(url).judge(
-            (hold.head.as_ref(), hold.pulse),
-            (lineage, now.clock_ms),
-            steady_ms(),
-        );
+        let found = (hold.head.as_ref(), hold.pulse);
+        let verdict = self.claim_to(url).judge(found, &hold.progress, steady_ms());
         let may_write = match verdict {
             Verdict::Write => true,
             Verdict::Wait => false,
@@ -128,7 +122,21 @@ impl Holder {
                 false
             }
         };
+        let may_write = may_write && self.announce(shell, &hold).await;
         if may_write { mark(shell, archive, hold).await.map(Some) } else { Ok(None) }
+    }
+
+    fn keeps(&self, timeline: Timeline, Progress { archiving, lineage, .. }: &Progress) -> bool {
+        archiving.as_ref().is_some_and(|now| now.timeline == timeline)
+            && lineage.keeper() == Some(self.keeper)
+    }
+
+    /// Tells the store of the next head, and says whether this keeper may still write it.
+    async fn announce(&self, shell: &Shell, &Hold { timeline, ref head, .. }: &Hold) -> bool {
+        let request =
+            ArchiveRequest::Announce(timeline, NextHead::after(head.as_ref(), self.keeper));
+        let version = shell.standing.borrow().view.version;
+        version < ClusterVersion::PREDECESSORS || self.keeps(timeline, &tell(shell, request).await)
     }
 
     /// Begins this keeper's term, unless `progress` shows that it has.
@@ -167,6 +175,9 @@ impl Holder {
             tell(shell, ArchiveRequest::Absent(timeline, trouble)).await;
         }
         hold.identity = found?;
+        if hold.head.is_none() {
+            hold.head = stand_in(archive, &hold.identity, &hold.progress).await?;
+        }
         Ok(hold)
     }
 
@@ -179,7 +190,7 @@ impl Holder {
     ) -> Result<(), Error> {
         let (next, Hold { identity, head, progress, .. }) = (hold.next_head(last), hold);
         if let Some((next, now)) = next.zip(progress.archiving) {
-            if head.is_none() {
+            if head.is_none_or(|head| head.lineage.is_empty()) {
                 archive.put_head(Head { count: 0, ..next.clone() }).await?;
             }
             archive.put_head(next.clone()).await?;
@@ -205,8 +216,24 @@ async fn mark(shell: &Shell, archive: &Archive, mut hold: Hold) -> Result<Hold, 
 }
 
 /// Whether this cluster wrote `head`, which was read before `progress`.
-pub(crate) fn is_own(head: Option<&Head>, Progress { archiving, lineage, .. }: &Progress) -> bool {
-    head.zip(archiving.as_ref()).is_some_and(|(head, now)| lineage.has_written(head, now.clock_ms))
+pub(crate) fn is_own(head: Option<&Head>, progress: &Progress) -> bool {
+    progress.archiving.is_some() && head.is_some_and(|head| !progress.is_behind(head))
+}
+
+/// A rival's head for an archive that has lost both of its own, if the store never heard of its last cut.
+pub(super) async fn stand_in(
+    archive: &Archive,
+    identity: &Identity,
+    Progress { archiving, written, status, .. }: &Progress,
+) -> Result<Option<Head>, Error> {
+    if !identity.has_head {
+        return Ok(None);
+    }
+    let is_known = |(head, date_ms): &(Head, u64)| match archiving {
+        Some(now) if now.timeline == head.timeline => head.last <= *written,
+        _ => Some(*date_ms) <= status.latest_ms,
+    };
+    Ok(archive.head_at_last_cut().await?.filter(|last| !is_known(last)).map(|(head, _)| head))
 }
 
 /// Writes `archive.json` again if the rest is there, or if a bucket has been emptied. A folder that is
@@ -235,20 +262,15 @@ async fn overtake(
     others.extend(hold.head.as_ref().map(|head| head.timeline));
     for &other in others.iter().filter(|it| held.is_some_and(|held| **it > held)) {
         let first: Option<Head> = unless_lost(archive.get(other, Name::FirstHead).await)?;
-        if !is_own(first.as_ref(), &tell(shell, ArchiveRequest::Status).await) {
+        // Not by its count, which may be from before the heads were lost.
+        let Progress { archiving, lineage, .. } = tell(shell, ArchiveRequest::Status).await;
+        if !first.zip(archiving).is_some_and(|(it, now)| lineage.has_written(&it, now.clock_ms)) {
             archive.disown(other).await?;
         }
     }
-    let Progress { archiving, status, settings, .. } = &hold.progress;
-    // A store that was restored may have an older setting, and shards with times that its clock lacks.
-    let is_restored = held.is_none();
-    let rivals_ms = hold.head.as_ref().filter(|_| is_restored).map_or(0, |head| head.clock_ms);
-    if is_restored && hold.identity.keep_ms > status.keep_ms {
-        let setting = status.url.clone().zip(hold.identity.keep_ms);
-        let setting = setting.map(|(url, keep_ms)| Setting { url, keep_ms });
-        tell(shell, ArchiveRequest::Set { setting, after: own, seen: *settings, by: None }).await;
-        return Ok(false);
-    }
+    let archiving = &hold.progress.archiving;
+    // A store that was restored may have shards with times that its clock lacks.
+    let rivals_ms = hold.head.as_ref().filter(|_| held.is_none()).map_or(0, |head| head.clock_ms);
     let last = others.into_iter().max().unwrap_or_default();
     if last < own && archiving.as_ref().is_some_and(|now| now.clock_ms >= rivals_ms) {
         return Ok(true);
@@ -258,6 +280,8 @@ async fn overtake(
 }
 
 async fn give_up(shell: &Shell, timeline: Timeline) {
-    tracing::warn!("another copy of this cluster writes its archive, so this one turns it off");
+    tracing::warn!(
+        "this store is behind its archive, so that is turned off; see `leaseflow archive status`"
+    );
     tell(shell, ArchiveRequest::Yield(timeline)).await;
 }

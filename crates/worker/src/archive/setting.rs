@@ -4,14 +4,17 @@ use std::time::Duration;
 
 use leaseflow_archive::{Archive, Error, Identity, Name};
 use leaseflow_protocol::access::{TokenHash, wrong_or_revoked};
+use leaseflow_protocol::archive::claim::Predecessor;
 use leaseflow_protocol::archive::{ArchiveRequest, Order, Progress, Seen, Setting, Status};
 use leaseflow_protocol::guard::GuardRequest;
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request};
 use leaseflow_protocol::time::{Archiving, Timeline};
+use leaseflow_protocol::version::ClusterVersion;
 use tokio::time::{sleep, timeout};
 
 use super::audits::Audit;
+use super::holding::stand_in;
 use super::progress::{POLL_INTERVAL, current, cut_after, tell};
 use crate::shell::{Shell, misfit};
 use crate::standby::guarding;
@@ -67,20 +70,43 @@ pub(crate) async fn start(
     let found = async {
         let archive = Archive::connect(&url, &owner).await?;
         let identity = open(shell, &archive, status.url.is_some()).await?;
-        let keep_ms = match keep_ms.or(status.keep_ms).or(identity.keep_ms) {
+        let rival = rival_in(shell, &archive, &identity).await?;
+        // A store that is behind its archive may have an older setting.
+        let own_keep_ms = status.keep_ms.filter(|_| rival.is_none());
+        let keep_ms = match keep_ms.or(own_keep_ms).or(identity.keep_ms) {
             Some(keep_ms) => keep_ms,
             None => KEEP_MS_DEFAULT.max(age_ms(&archive, wall_ms).await?),
         };
-        Ok::<_, Error>((keep_ms, archive.timelines().await?.pop().unwrap_or_default()))
+        Ok::<_, Error>((keep_ms, archive.timelines().await?.pop().unwrap_or_default(), rival))
     };
-    let (keep_ms, after) = match found.await {
+    let (keep_ms, after, rival) = match found.await {
         Ok(found) => found,
         Err(error) => return refused(error.to_string()),
     };
     let seen = revision.unwrap_or(settings);
+    if let Some(rival) = rival {
+        let feature =
+            "this store is behind that archive, so start one in a new place; taking it over";
+        shell.current_view().await?.version.require(ClusterVersion::PREDECESSORS, feature)?;
+        tell(shell, ArchiveRequest::Succeed(rival, seen)).await;
+    }
     let status = set(shell, Some(Setting { url, keep_ms }), after, seen, by).await?;
     timeout(CUT_TIMEOUT, first_cut(shell)).await.ok();
     Ok(status)
+}
+
+/// The archive's head, unless this cluster wrote it.
+async fn rival_in(
+    shell: &Shell,
+    archive: &Archive,
+    identity: &Identity,
+) -> Result<Option<Predecessor>, Error> {
+    let (head, progress) = (archive.head().await?, tell(shell, ArchiveRequest::Status).await);
+    let rivals = match head {
+        Some(head) => Some(head).filter(|head| progress.is_behind(head)),
+        None => stand_in(archive, identity, &progress).await?,
+    };
+    Ok(rivals.as_ref().map(Predecessor::at))
 }
 
 async fn check_is_not_replaced(shell: &Shell) -> Result<(), Problem> {
@@ -122,6 +148,7 @@ async fn open(shell: &Shell, archive: &Archive, is_on: bool) -> Result<Identity,
     if !is_on && archive.promoted().await?.is_some() {
         return Err(Error::Refused(CLAIMED.to_owned()));
     }
+    archive.check_keeps_bases().await?;
     archive.shut_others_out().await.map(|()| identity)
 }
 

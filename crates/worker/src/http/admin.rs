@@ -32,6 +32,7 @@ use crate::admin::overview::Survey;
 use crate::admin::{deployments, id_window, rollout, upgrade};
 use crate::archive::revocations;
 use crate::clock::unix_ms;
+use crate::reads::loaded::Wanted;
 use crate::reads::{listing, records};
 use crate::standby::orders;
 
@@ -123,25 +124,29 @@ pub(super) async fn deployments(call: Call) -> Reply<Deployments> {
 }
 
 pub(super) async fn keys(call: Call) -> Result<Response, Failure> {
-    let query @ KeyQuery { values: has_values, .. } = call.query()?;
+    let query @ KeyQuery { values: has_values, as_loaded, .. } = call.query()?;
     if query.limit.is_some_and(|limit| !(1..=LISTING_KEYS_MAX).contains(&limit)) {
         return Err(malformed(format!("limit is from 1 to {LISTING_KEYS_MAX}")).into());
     }
     check_key(&query.prefix).and(check_key(query.start.as_deref().unwrap_or_default()))?;
     let _permit = call.acquire(&call.shell.limits.listings).await?;
-    let mut page = call.ask(listing::page(&call.shell, query)).await?;
-    if !has_values {
-        return Ok(Json(page).into_response());
-    }
-    let values = call.ask(listing::values(&call.shell, &mut page)).await?;
-    Ok(spelling::page_with_values(&page, &values))
+    let read = async {
+        let mut page = listing::page(&call.shell, query).await?;
+        if !has_values {
+            return Ok(Json(page).into_response());
+        }
+        let values = listing::values(&call.shell, &mut page).await?;
+        Ok(spelling::page_with_values(&page, &values))
+    };
+    Ok(call.ask(Wanted::of(as_loaded).read(&call.shell, read)).await?)
 }
 
 pub(super) async fn lease(call: Call) -> Reply<Lease> {
     let key = call.subject("")?;
     check_key(&key)?;
     let _permit = call.acquire(&call.shell.limits.lease_lookups).await?;
-    Ok(Json(call.ask(records::lease(&call.shell, Key::user(&key))).await?))
+    let read = records::lease(&call.shell, Key::user(&key));
+    Ok(Json(call.ask(Wanted::Everything.read(&call.shell, read)).await?))
 }
 
 /// The caller's clock gives the horizon and this worker's checks it, since it can never fall again.

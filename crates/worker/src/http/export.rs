@@ -29,6 +29,7 @@ use super::streams::{check_can_stream, hang_up_if, streamed, streamed_lines};
 use crate::archive::feed;
 use crate::clock::unix_ms;
 use crate::reads::cutting_off::outwait_clocks;
+use crate::reads::loaded::{Loaded, Wanted};
 use crate::reads::records;
 use crate::reads::snapshot::{OUTAGE_MAX, Pairs, Reader, Snapshot, lost};
 use crate::shell::Shell;
@@ -43,6 +44,8 @@ const PAGES_PER_CHECK_MAX: usize = 16;
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 struct ExportQuery {
+    /// Whether a standby or an unfinished restore is to give what it has.
+    as_loaded: bool,
     /// Whether to say where the change feed continues it.
     cursor: bool,
     prefix: String,
@@ -52,13 +55,16 @@ struct ExportQuery {
 }
 
 pub(super) async fn export(call: Call) -> Result<Response, Failure> {
-    let ExportQuery { prefix, cursor, share, snapshot: name } = call.query()?;
+    let ExportQuery { as_loaded, prefix, cursor, share, snapshot: name } = call.query()?;
+    let loaded = loaded(&call, Wanted::of(as_loaded)).await?;
     // Before the snapshot, since a deadline may be put off just after it.
     let now = async { Ok(call.shell.queues.expired(&call.shell.host()).await) };
     let expired = call.ask(now).await?;
     outwait_clocks(expired).await;
     match (share, cursor, &name) {
-        (Some(share), false, _) => return export_share(call, share, name, prefix, expired).await,
+        (Some(share), false, _) => {
+            return export_share(call, loaded, share, name, prefix, expired).await;
+        }
         (None, _, None) => {}
         _ => {
             return Err(
@@ -67,18 +73,19 @@ pub(super) async fn export(call: Call) -> Result<Response, Failure> {
         }
     }
     if !cursor {
-        return export_of(snapshot(&call).await?, prefix, expired, call);
+        return export_of(snapshot(&call).await?, loaded, prefix, expired, call);
     }
     let before = call.ask(feed::before_export(&call.shell)).await?;
     let snapshot = snapshot(&call).await?;
     let cursor = call.ask(feed::after_export(&call.shell, before, snapshot.epoch)).await?;
-    Ok(([(CURSOR_HEADER, cursor.to_string())], export_of(snapshot, prefix, expired, call)?)
+    Ok(([(CURSOR_HEADER, cursor.to_string())], export_of(snapshot, loaded, prefix, expired, call)?)
         .into_response())
 }
 
 /// A snapshot's name is its readers' nonce, its epoch, and the time by which keys had expired.
 async fn export_share(
     call: Call,
+    loaded: Loaded,
     share: Share,
     name: Option<String>,
     prefix: String,
@@ -104,11 +111,13 @@ async fn export_share(
     }
     let name = format!("{nonce}.{}.{now_ms}", snapshot.epoch.0);
     let expired = Expired { through_ms: now_ms, ..Expired::default() };
-    Ok(([(SNAPSHOT_HEADER, name)], export_of(snapshot, prefix, expired, call)?).into_response())
+    Ok(([(SNAPSHOT_HEADER, name)], export_of(snapshot, loaded, prefix, expired, call)?)
+        .into_response())
 }
 
 fn export_of(
     snapshot: Arc<Snapshot>,
+    loaded: Loaded,
     prefix: String,
     expired: Expired,
     call: Call,
@@ -116,7 +125,7 @@ fn export_of(
     let (pages, shell) = (snapshot.clone().scan_with_leaves(&prefix), call.shell.clone());
     let settled = async move { shell.queues.settle(&shell.host(), expired).await }.boxed().shared();
     let pages = pages.and_then(move |page| unexpired(page, expired, settled.clone()));
-    json_lines(&call, snapshot, pages, move |name, value, lines| {
+    json_lines(&call, snapshot, loaded, pages, move |name, value, lines| {
         if is_collection(value) {
             return entries_in(value)
                 .for_each(|entry| spelling::push_entry_line(lines, name, entry));
@@ -144,10 +153,11 @@ async fn unexpired(
 
 /// Unlike receiving them, this leases none, and gives each exactly once.
 pub(super) async fn dead_letters(call: Call) -> Result<Response, Failure> {
+    let loaded = loaded(&call, Wanted::Everything).await?;
     let (snapshot, shell) = (snapshot(&call).await?, call.shell.clone());
     let pages = snapshot.clone().scan(Key::new(Space::Queue, ""));
     let pages = pages.and_then(move |page| once_queued(shell.clone(), page));
-    json_lines(&call, snapshot, pages, |name, value, lines| {
+    json_lines(&call, snapshot, loaded, pages, |name, value, lines| {
         for Waiting { id, body, .. } in letters_in(name, value) {
             lines.extend([br#"{"id":""#, id.as_bytes(), br#"","value":"#, &body, b"}\n"].concat());
         }
@@ -183,6 +193,7 @@ async fn once_queued(shell: Arc<Shell>, page: Pairs) -> Result<Pairs, Problem> {
 fn json_lines(
     call: &Call,
     snapshot: Arc<Snapshot>,
+    loaded: Loaded,
     pages: impl Stream<Item = Result<Pairs, Problem>> + Send + 'static,
     write: impl Fn(&str, &Value, &mut Vec<u8>) + Send + 'static,
 ) -> Result<Response, Failure> {
@@ -192,7 +203,10 @@ fn json_lines(
         lines
     });
     let (served, heartbeat) = (snapshot.clone(), (b'\n', silence_max(call)?));
-    let end = stream::once(async move { snapshot.confirm().await.map(|_| Vec::new()) });
+    let end =
+        stream::once(
+            async move { loaded.confirm(&snapshot.confirm().await?).map(|()| Vec::new()) },
+        );
     let pages = while_allowed(call.caller.clone(), pages.chain(end));
     Ok(streamed_lines(call, served.serve(pages, heartbeat)))
 }
@@ -248,6 +262,11 @@ fn backed_up(
         Ok(has_tokens.then_some(Section::Tokens(tokens)).into_iter().chain([end]).collect())
     });
     keys.chain(pages).chain(ids).chain(queues).chain(end)
+}
+
+async fn loaded(call: &Call, wanted: Wanted) -> Result<Loaded, Problem> {
+    call.shell.check_is_not_replaced()?;
+    wanted.check(&call.ask(call.shell.current_view()).await?)
 }
 
 async fn snapshot(call: &Call) -> Result<Arc<Snapshot>, Problem> {

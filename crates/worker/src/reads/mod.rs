@@ -3,6 +3,7 @@
 pub(crate) mod catching_up;
 pub(crate) mod cutting_off;
 pub(crate) mod listing;
+pub(crate) mod loaded;
 pub(crate) mod outage;
 pub(crate) mod records;
 pub(crate) mod snapshot;

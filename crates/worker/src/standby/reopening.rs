@@ -24,7 +24,11 @@ async fn opened(source: &Source<'_>, timeline: Timeline) -> Result<Option<(Tick,
         Some(Opening::At { timeline: own, cut, is_whole }) => {
             Ok((own == timeline).then_some((cut, is_whole)))
         }
-        _ => unless_lost(source.archive.get(timeline, Name::Opened).await),
+        // The first shard has lost its note, and with it whatever clients wrote there.
+        _ => {
+            let opened = unless_lost(source.archive.get(timeline, Name::Opened).await)?;
+            Ok(opened.map(|(cut, _): (Tick, bool)| (cut, false)))
+        }
     }
 }
 

@@ -44,7 +44,6 @@ async fn archive_a_commit(node: &Node, store: &TestStore) {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue")]
 async fn a_copy_that_starts_while_the_live_workers_are_stopped_leaves_the_archive_alone() {
     let (store, [live]) = cluster().await;
     let (_folder, tenure) = (start_archive(&live).await, live.tenure().await);
@@ -57,8 +56,40 @@ async fn a_copy_that_starts_while_the_live_workers_are_stopped_leaves_the_archiv
         let (last, _node) = (last_cut(&store).await, join(&copy, config("copy")).await);
         let is_off = async || progress(&copy).await.archiving.is_none();
         eventually(async || is_off().await || last_cut(&copy).await > last).await;
-        assert!(is_off().await, "known issue: the copy writes the live cluster's archive");
+        assert!(is_off().await, "the copy writes the live cluster's archive");
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_archive_that_has_lost_its_heads_is_mended_by_its_cluster_and_not_taken_by_a_copy() {
+    let (store, [live]) = cluster().await;
+    let (folder, copy) = (start_archive(&live).await, copy_of(&store));
+    let archive = Archive::open(&url(&folder)).await.unwrap();
+    let lose_heads = || {
+        for name in ["head-0", "head-1"] {
+            std::fs::remove_file(folder.path().join(name)).ok();
+        }
+    };
+    for _ in 0..2 {
+        lose_heads();
+        archive_a_commit(&live, &store).await;
+    }
+    assert!(archive.head().await.unwrap().is_some());
+    live.worker.shutdown().await;
+    // A write may still be under way.
+    eventually(async || {
+        lose_heads();
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        archive.head().await.unwrap().is_none()
+    })
+    .await;
+    let node = start_on(&copy).await;
+    let is_off = async || progress(&copy).await.archiving.is_none();
+    eventually(async || is_off().await || archive.head().await.unwrap().is_some()).await;
+    assert!(is_off().await, "the copy writes the live cluster's archive");
+    node.client.start_archive(&Setting { url: url(&folder), keep_ms: u64::MAX }).await.unwrap();
+    eventually(async || node.client.archive().await.unwrap().has_base()).await;
+    eventually(async || archive.moment(None).await.is_ok()).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -96,15 +127,24 @@ async fn a_store_that_is_restored_from_before_its_archive_was_started_says_that_
     assert!(is_known, "known issue: the archive is off, and nothing says that it was on");
 }
 
-/// Starts a worker on `copy`, while the live cluster can write nothing.
+/// Starts a worker on `copy`, while the live cluster can write nothing. The copy must have all of the
+/// archive, so that it takes that for its own.
 async fn take_the_archive(copy: &Arc<TestStore>) -> (Node, Timeline) {
+    let before = progress(copy).await.archiving.unwrap().timeline;
+    let node = start_on(copy).await;
+    // As the new incarnation of a copy's store does.
+    let end = ArchiveRequest::Break(before, "a copy".into());
+    copy.call(Request::Meta(MetaRequest::Archive(end))).await.unwrap();
+    eventually(async || last_cut(copy).await.is_some_and(|it| it.0 > before)).await;
+    (node, last_cut(copy).await.unwrap().0)
+}
+
+async fn start_on(copy: &Arc<TestStore>) -> Node {
     let view = copy.memory.lock().meta().view();
     for member in view.live() {
         copy.call(Request::Meta(MetaRequest::Resign(member.tenure))).await.unwrap();
     }
-    let (node, before) = (join(copy, config("copy")).await, view.archive.unwrap().timeline);
-    eventually(async || last_cut(copy).await.is_some_and(|it| it.0 > before)).await;
-    (node, last_cut(copy).await.unwrap().0)
+    join(copy, config("copy")).await
 }
 
 async fn timelines(folder: &TempDir) -> Vec<Timeline> {
@@ -114,9 +154,10 @@ async fn timelines(folder: &TempDir) -> Vec<Timeline> {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_worker_that_starts_afresh_takes_the_archive_back_from_a_copy() {
     let (store, [mut live]) = cluster().await;
-    let (folder, copy) = (start_archive(&live).await, copy_of(&store));
+    let folder = start_archive(&live).await;
     archive_a_commit(&live, &store).await;
     store.down.store(true, SeqCst);
+    let copy = copy_of(&store);
     let (_node, theirs) = take_the_archive(&copy).await;
     live.worker.start_afresh(store.clone()).unwrap();
     store.down.store(false, SeqCst);
@@ -127,7 +168,7 @@ async fn a_worker_that_starts_afresh_takes_the_archive_back_from_a_copy() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_new_keeper_takes_the_archive_back_from_a_copy_and_disowns_only_what_that_wrote() {
     let ((store, [keeper]), is_paused) = (cluster().await, Arc::new(AtomicBool::new(false)));
-    let (folder, copy, paused) = (start_archive(&keeper).await, copy_of(&store), is_paused.clone());
+    let (folder, paused) = (start_archive(&keeper).await, is_paused.clone());
     let link = Failing(store.clone(), move |_: &Request| paused.load(SeqCst));
     let (other, tenure) =
         (Node::start(config("other"), Arc::new(link)).await, keeper.tenure().await);
@@ -142,12 +183,32 @@ async fn a_new_keeper_takes_the_archive_back_from_a_copy_and_disowns_only_what_t
     let (missed, archive) = (timeline().await, Archive::open(&url(&folder)).await.unwrap());
     eventually(async || archive.head().await.unwrap().unwrap().timeline == missed).await;
     drop(keeper);
+    let copy = copy_of(&store);
     let (_node, theirs) = take_the_archive(&copy).await;
     store.call(Request::Meta(MetaRequest::Resign(tenure))).await.unwrap();
     is_paused.store(false, SeqCst);
     eventually(async || progress(&copy).await.archiving.is_none()).await;
     let kept = timelines(&folder).await;
     assert!(kept.contains(&missed) && !kept.contains(&theirs), "{kept:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_old_cluster_that_comes_back_does_not_disown_the_successor_that_an_operator_chose() {
+    let (store, [old]) = cluster().await;
+    let (folder, restored) = (start_archive(&old).await, copy_of(&store));
+    for _ in 0..3 {
+        archive_a_commit(&old, &store).await;
+    }
+    store.down.store(true, SeqCst);
+    let new = start_on(&restored).await;
+    eventually(async || progress(&restored).await.archiving.is_none()).await;
+    new.client.start_archive(&Setting { url: url(&folder), keep_ms: u64::MAX }).await.unwrap();
+    eventually(async || new.client.archive().await.unwrap().has_base()).await;
+    store.down.store(false, SeqCst);
+    eventually(async || progress(&store).await.archiving.is_none()).await;
+    archive_a_commit(&new, &restored).await;
+    let latest = Archive::open(&url(&folder)).await.unwrap().moment(None).await.unwrap();
+    assert_eq!(latest.timeline, last_cut(&restored).await.unwrap().0);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -45,7 +45,7 @@ impl Bookmark {
 /// The last key. A nearer one may have been done already, by a run that got further.
 pub(super) async fn find_witness(client: &Client, prefix: &str) -> Result<Option<String>, Error> {
     let prefix = prefix.to_owned();
-    let mut query = KeyQuery { prefix, start: None, limit: Some(1), reverse: true, values: false };
+    let mut query = KeyQuery { prefix, limit: Some(1), reverse: true, ..KeyQuery::default() };
     loop {
         let (mut page, _) = client.list(&query).await?;
         if !page.keys.is_empty() || page.next.is_none() {

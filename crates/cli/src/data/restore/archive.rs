@@ -13,6 +13,7 @@ use tokio::time::sleep;
 
 use super::loading::{Source, Target};
 use super::settings::Settings;
+use super::{To, tell_age};
 use crate::terminal::{exact_time, progress_bar};
 
 const LAG_MS_MAX: u64 = 5000;
@@ -23,14 +24,19 @@ const CUTS_AT_ONCE_MAX: usize = 8;
 /// With no `target`, it only checks.
 pub(super) async fn restore(
     url: &str,
-    to_ms: Option<u64>,
+    to: Option<To>,
     patience: Duration,
     target: Option<Target>,
 ) -> Result<()> {
     const UNFIT: &str = "the archive cannot be restored, and nothing was changed";
     let archive = Archive::open_with_patience(url, patience).await.context(UNFIT)?;
     // An earlier run's choice stands, though the archive may since have a later base, or a gap.
-    let asked = format!("archive {} to {} at", archive.owner(), to_ms.unwrap_or(u64::MAX));
+    let end = match to {
+        Some(To::Time(to_ms)) => to_ms.to_string(),
+        Some(To::Cursor(cursor)) => cursor.to_string(),
+        None => u64::MAX.to_string(),
+    };
+    let asked = format!("archive {} to {end} at", archive.owner());
     let moment = if let Some(target) = &target
         && let Some(load) = target.remote.connect().await?.view().await?.load
         && let Some(Ok((timeline, after, tick))) =
@@ -44,7 +50,7 @@ pub(super) async fn restore(
         .context(UNFIT)?;
         Moment { timeline, base, tick, cut }
     } else {
-        await_moment(&archive, to_ms).await.context(UNFIT)?
+        await_moment(&archive, to).await.context(UNFIT)?
     };
     let Moment { timeline, ref base, tick, .. } = moment;
     let part_count = base.pages.len() as u64 + (tick.0 - base.after.0);
@@ -55,6 +61,7 @@ pub(super) async fn restore(
         base.keys,
         exact_time(settings.unix_ms)
     );
+    tell_age(settings.unix_ms);
     let Some(target) = target else {
         eprintln!("{url} is whole, with {contents}");
         return Ok(());
@@ -66,7 +73,12 @@ pub(super) async fn restore(
 }
 
 /// A time that is about now may have yet to reach the archive.
-async fn await_moment(archive: &Archive, to_ms: Option<u64>) -> Result<Moment, Error> {
+async fn await_moment(archive: &Archive, to: Option<To>) -> Result<Moment, Error> {
+    let to_ms = match to {
+        Some(To::Cursor(cursor)) => return archive.moment_before(cursor).await,
+        Some(To::Time(to_ms)) => Some(to_ms),
+        None => None,
+    };
     loop {
         let is_about_now = to_ms.is_some_and(|to_ms| to_ms.abs_diff(unix_ms()) < LAG_MS_MAX);
         match archive.moment(to_ms).await {
@@ -80,14 +92,7 @@ async fn settings_of(archive: &Archive, moment: &Moment) -> Result<Settings> {
     let cut = &moment.cut.cut;
     let code = archive.code(moment.timeline, cut.deployment).await?;
     let tokens = archive.tokens().await?.tokens;
-    let are_tokens_current = !archive.was_stopped().await? && archive.promoted().await?.is_none();
-    Ok(Settings {
-        unix_ms: cut.unix_ms,
-        code,
-        id_window: cut.id_window,
-        tokens,
-        are_tokens_current,
-    })
+    Ok(Settings { unix_ms: cut.unix_ms, code, id_window: cut.id_window, tokens })
 }
 
 /// Reads every object that the restore will.

@@ -16,6 +16,7 @@ use leaseflow_protocol::{Key, Space};
 
 use super::loading::{Source, Target};
 use super::settings::Settings;
+use super::tell_age;
 use crate::data::backup_contents::{Contents, from_the_start};
 
 /// With no `target`, it only checks.
@@ -29,6 +30,7 @@ pub(super) async fn restore(path: &Path, target: Option<Target>) -> Result<()> {
     let checked = Contents::check(&file).with_context(|| format!("{name} cannot be restored"))?;
     let (contents, Contents { ending, batches: part_count, mut marked, tokens, .. }) =
         (checked.to_string(), checked);
+    tell_age(ending.taken_unix_ms);
     let Some(target) = target else {
         eprintln!("{name} is whole, with {contents}");
         return Ok(());
@@ -52,7 +54,6 @@ pub(super) async fn restore(path: &Path, target: Option<Target>) -> Result<()> {
         code: ending.code,
         id_window: ending.id_window,
         tokens,
-        are_tokens_current: false,
     };
     target
         .restore(Source {

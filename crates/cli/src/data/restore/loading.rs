@@ -106,7 +106,7 @@ impl Target {
             return self.end(&clients[0], incarnation.as_deref(), &end).await;
         }
         if !self.with_tokens {
-            source.settings.drop_stale_tokens();
+            source.settings.drop_tokens();
         }
         let (window, progress) = (
             Window::through(clients.clone(), self.remote.timeout()),
@@ -172,7 +172,7 @@ impl Loading {
         self.send(stream::iter([Ok(last)]), 0, &loaded).await?;
         progress.finish_and_clear();
         if self.target.keep_closed {
-            return self.check_that_it_stands().await;
+            return self.note_that_all_is_loaded().await;
         }
         let client = &self.clients[0];
         settings.set_id_window(client).await?;
@@ -182,9 +182,10 @@ impl Loading {
         self.target.end(client, self.incarnation.as_deref(), &end).await
     }
 
-    /// A batch names no incarnation, so only a step shows that the store has not gone back since.
-    async fn check_that_it_stands(&self) -> Result<()> {
-        let step = LoadStep::Advance(self.load.source.clone(), 0);
+    /// Workers then answer exports and listings. A batch names no incarnation, so this step is also
+    /// what shows that the store has not gone back since.
+    async fn note_that_all_is_loaded(&self) -> Result<()> {
+        let step = LoadStep::Advance(self.load.source.clone(), Load::PARTS_ALL);
         let ask =
             async || self.clients[0].take_load_step_in(self.incarnation.as_deref(), &step).await;
         ensure!(self.target.insist(ask).await?.load.stage.is_closed(), IS_OPEN);

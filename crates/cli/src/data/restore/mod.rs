@@ -10,10 +10,13 @@ mod loading;
 mod settings;
 
 use std::path::PathBuf;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use humantime::format_duration;
+use leaseflow_archive::feed::Cursor;
 use leaseflow_archive::is_archive_url;
+use leaseflow_client::unix_ms;
 use leaseflow_protocol::load::{LoadStage, LoadStep};
 
 use crate::remote::Remote;
@@ -24,9 +27,10 @@ pub(crate) struct Args {
     /// `-` is standard input, and a pipe is first copied to $TMPDIR.
     #[arg(required_unless_present = "abandon", value_name = "FILE_OR_ARCHIVE")]
     file: Option<PathBuf>,
-    /// Go back to an archive's last cut at or before this time, such as 2027-01-08T10:29:53Z.
-    #[arg(long, value_name = "TIME", value_parser = parse_time)]
-    to: Option<u64>,
+    /// Go back to an archive's last cut at or before this time, such as 2027-01-08T10:29:53Z, or
+    /// before this cursor of its feed.
+    #[arg(long, value_name = "TIME_OR_CURSOR", value_parser = parse_to)]
+    to: Option<To>,
     /// Only check that it is whole and can be restored, and say what is in it.
     #[arg(long)]
     check: bool,
@@ -37,8 +41,7 @@ pub(crate) struct Args {
     /// restored. Run it again without this to open it.
     #[arg(long, conflicts_with_all = ["check", "abandon"])]
     keep_closed: bool,
-    /// Make the tokens in a file, or in an archive that has ended, good here too, even those that
-    /// were revoked since.
+    /// Make the source's tokens good here too, even any that were revoked since it was written.
     #[arg(long, conflicts_with_all = ["check", "abandon"])]
     with_tokens: bool,
     /// How many batches to have in flight at most [default: 32, or 8 for each URL, up to 256]
@@ -49,11 +52,27 @@ pub(crate) struct Args {
     remote: Remote,
 }
 
-fn parse_time(text: &str) -> Result<u64, &'static str> {
+/// Where in an archive a restore ends.
+#[derive(Clone, Copy, Debug)]
+enum To {
+    /// In Unix milliseconds.
+    Time(u64),
+    Cursor(Cursor),
+}
+
+fn parse_to(text: &str) -> Result<To, &'static str> {
     let unix_ms = chrono::DateTime::parse_from_rfc3339(text).ok().map(|it| it.timestamp_millis());
-    unix_ms
-        .and_then(|it| it.try_into().ok())
-        .ok_or("a time is in RFC 3339, with its zone, such as 2027-01-08T10:29:53Z")
+    let time = unix_ms.and_then(|it| it.try_into().ok()).map(To::Time);
+    time.or(text.parse().ok().map(To::Cursor)).ok_or(
+        "a time is in RFC 3339, with its zone, such as 2027-01-08T10:29:53Z, and a cursor is as the \
+         feed or an earlier restore printed it",
+    )
+}
+
+/// Nothing else shows that a source is an old copy of the one that was meant.
+fn tell_age(source_ms: u64) {
+    let age = Duration::from_secs(unix_ms().saturating_sub(source_ms) / 1000);
+    eprintln!("this is the state of {} ago, and has no later commit", format_duration(age));
 }
 
 pub(crate) async fn run(args: Args) -> Result<()> {

@@ -17,8 +17,6 @@ pub(super) struct Settings {
     pub(super) code: Option<Value>,
     pub(super) id_window: IdWindow,
     pub(super) tokens: Vec<(TokenHash, TokenSpec)>,
-    /// Whether the source has heard of every revocation.
-    pub(super) are_tokens_current: bool,
 }
 
 async fn latest(client: &Client) -> Result<Option<Deployment>> {
@@ -30,8 +28,9 @@ fn id_of(deployment: &Option<Deployment>) -> DeploymentId {
 }
 
 impl Settings {
-    pub(super) fn drop_stale_tokens(&mut self) {
-        if !self.are_tokens_current && !self.tokens.is_empty() {
+    /// No source can know that its cluster did not go on without it, and revoke some.
+    pub(super) fn drop_tokens(&mut self) {
+        if !self.tokens.is_empty() {
             let names: Vec<_> = self.tokens.drain(..).map(|(_, spec)| spec.name).collect();
             eprintln!(
                 "leaving out these tokens, which may have been revoked since: {}\nmake new ones \

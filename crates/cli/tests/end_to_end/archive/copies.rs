@@ -48,6 +48,12 @@ async fn no_copy_writes_the_archive_until_the_live_cluster_has_ended() {
 
     drop(worker);
     let successor = ExtraWorker::start(&[&restored]).await;
+    eventually("it to be off", async || status(&successor.api).await["url"].as_null()).await;
+    for advice in ["this store is behind", "tokens list"] {
+        beside(&successor.api, &["status", "--check"]).await.fails_saying(advice);
+    }
+    assert_eq!(timelines(), 1);
+    beside(&successor.api, &["archive", "start", &url]).await.succeeds();
     await_a_cut(&successor.api).await;
     assert_eq!(status(&successor.api).await["keepMs"], 100 * 86_400_000_u64);
     drop(successor);

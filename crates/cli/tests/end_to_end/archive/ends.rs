@@ -3,8 +3,10 @@
 use std::fs;
 
 use leaseflow_client::unix_ms;
+use serde_json::Value;
 
 use super::lab::{Lab, damage};
+use crate::backup::beside;
 
 #[tokio::test]
 async fn an_archive_that_was_never_stopped_does_not_pass_for_whole_without_its_end() {
@@ -50,4 +52,22 @@ async fn no_later_damage_is_in_the_way_of_an_earlier_time() {
     cuts[needed..].iter().chain(&bases[1..]).chain(&ends).for_each(|object| damage(object));
     lab.check(Some(paid_ms)).await.succeeds();
     lab.check(None).await.fails_saying("is damaged");
+}
+
+#[tokio::test]
+async fn a_cursor_of_the_feed_names_the_last_cut_before_it() {
+    let lab = Lab::archived().await;
+    lab.pay().await;
+    lab.pay().await;
+    let feed = beside(&lab.api, &["changes"]).await.succeeds();
+    let lines = Vec::from_iter(feed.lines().map(|it| serde_json::from_str::<Value>(it).unwrap()));
+    let payment = lines.iter().rposition(|line| line["changes"].is_array()).unwrap();
+    let cut = lines[payment..].iter().find(|line| line["resolved"].is_string()).unwrap();
+    let until = async |line: &Value| {
+        let to = format!("--to={}", line["cursor"].as_str().unwrap());
+        let said = beside(&lab.api, &["restore", "--check", &lab.url, &to]).await.stderr;
+        said.trim_end().rsplit_once("until ").unwrap_or_else(|| panic!("{said}")).1.to_owned()
+    };
+    assert_eq!(until(cut).await, cut["resolved"]);
+    assert!(until(&lines[payment]).await < until(cut).await);
 }

@@ -6,6 +6,7 @@ mod ends;
 mod feed;
 mod lab;
 mod releases;
+mod reloads;
 mod restoring;
 mod servers;
 mod split_values;

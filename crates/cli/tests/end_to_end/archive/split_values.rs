@@ -96,9 +96,9 @@ async fn a_split_value_is_whole_in_the_feed_an_export_and_a_restore() {
     let standby = Site::up(&test.place, "standby", 1, 1).await;
     beside(&standby.api, &["standby", "follow", &url_in(&test.place)]).await.succeeds();
     standby.catch_up().await;
-    let listed = lines_of(&standby.api, &["keys", "--values", "--json"]).await;
+    let listed = lines_of(&standby.api, &["keys", "--values", "--json", "--as-loaded"]).await;
     assert_eq!(listed, [json!({"key": "till", "value": till(cents, sales)})]);
-    assert_eq!(lines_of(&standby.api, &["export"]).await, listed);
+    assert_eq!(lines_of(&standby.api, &["export", "--as-loaded"]).await, listed);
 
     let (restored, _cluster, _ports) = small_cluster(&test).await;
     beside(&restored, &["restore", &url_in(&test.place)]).await.succeeds();

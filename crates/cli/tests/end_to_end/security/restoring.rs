@@ -38,7 +38,7 @@ impl Secured {
 }
 
 #[tokio::test]
-async fn tokens_are_restored_unasked_only_from_a_source_that_has_every_revocation() {
+async fn no_source_gives_its_tokens_unasked_and_a_live_archive_gives_none_that_was_revoked() {
     let mut at = Secured::small(Place::new().await, "first").await;
     let [kept, leaked] = ["kept", "leaked"].map(|name| at.token(name, "read"));
     let [stopped, live] = ["stopped", "live"].map(|name| at.archive(name));
@@ -49,14 +49,16 @@ async fn tokens_are_restored_unasked_only_from_a_source_that_has_every_revocatio
     at.says(&["tokens", "revoke", "leaked"]);
     at.cluster.node("worker-0").unwrap().kill().unwrap();
 
-    for (name, source, is_current) in
-        [("a", "file", false), ("b", &stopped, false), ("c", &live, true)]
-    {
+    for (name, source) in [("a", "file"), ("b", &stopped), ("c", &live)] {
         at = at.replaced_by(name).await;
         let said = at.says(&["restore", source]);
-        assert_eq!(said.contains("leaving out these tokens"), !is_current, "{said}");
-        assert_eq!([at.takes(&kept).await, at.takes(&leaked).await], [is_current, false]);
+        assert!(said.contains("leaving out these tokens"), "{said}");
+        assert!(said.contains("s ago, and has no later commit"), "{said}");
+        assert_eq!([at.takes(&kept).await, at.takes(&leaked).await], [false, false]);
     }
+    at = at.replaced_by("d").await;
+    at.says(&["restore", &live, "--with-tokens"]);
+    assert_eq!([at.takes(&kept).await, at.takes(&leaked).await], [true, false]);
 }
 
 #[tokio::test]
@@ -78,17 +80,16 @@ async fn a_promotion_takes_no_token_from_an_archive_that_was_stopped() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn a_second_restore_revives_no_token_that_was_revoked_after_the_first() {
     let lost = Secured::small(Place::new().await, "lost").await;
     let (leaked, url) = (lost.token("leaked", "read"), lost.archive("archive"));
     lost.says(&["archive", "start", &url]);
     let first = lost.replaced_by("first").await;
-    first.says(&["restore", &url]);
+    first.says(&["restore", &url, "--with-tokens"]);
     first.says(&["tokens", "revoke", "leaked"]);
     let second = first.replaced_by("second").await;
     second.says(&["restore", &url]);
-    assert!(!second.takes(&leaked).await, "known issue");
+    assert!(!second.takes(&leaked).await);
 }
 
 #[tokio::test]

@@ -70,6 +70,10 @@ async fn promoted() -> Promoted {
 
 async fn check_has_everything(node: &Node) {
     assert!(promote(node).await);
+    check_has_every_message(node).await;
+}
+
+async fn check_has_every_message(node: &Node) {
     for number in 0..PAYMENTS {
         assert_eq!(node.value(&format!("paid:{number}")).await, Some("1".into()));
         let (path, events) = (format!("/v1/topics/topic-{number}/receive"), Mutex::new(Vec::new()));
@@ -127,7 +131,7 @@ async fn a_later_shard_is_loaded_again_and_the_rest_keep_their_writes_and_their_
     node.worker.shutdown().await;
     put_back(&store, &following, 1);
     let node = incarnate(&store, 1, false).await;
-    assert!(promote(&node).await);
+    assert!(!promote(&node).await, "that shard has lost what clients wrote there");
     let is_spared = |key: &String| store.layout().shard_of(&Key::user(key)).0 != 1;
     let expected = Vec::from_iter(paid_keys().iter().map(|key| 2 + u64::from(is_spared(key))));
     assert_eq!(BTreeSet::from_iter(&expected).len(), 2);
@@ -154,6 +158,24 @@ async fn a_standby_that_an_earlier_release_promoted_notes_its_cut_before_it_serv
     let node = incarnate(&store, 2, false).await;
     assert!(promote(&node).await);
     assert_eq!(add_to_all(&node).await, [2; PAYMENTS]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_queue_is_checked_while_a_shard_is_loaded_again_and_every_message_comes() {
+    let Promoted { following, ending, folder, .. } = promoted().await;
+    let (store, aside) = (store_of(ending.last().unwrap()), tempfile::tempdir().unwrap());
+    put_back(&store, &following, 1);
+    // Without the archive it stays closed, and the store restarts meanwhile.
+    let away = aside.path().join("away");
+    fs::rename(folder.path(), &away).unwrap();
+    incarnate(&store, 1, false).await.worker.shutdown().await;
+    let node = incarnate(&store, 2, false).await;
+    let_pass(&store, 4000).await;
+    let view = store.memory.lock().meta().view();
+    assert!(view.is_closed() && view.has_unchecked_queues && view.has_quoted_ids);
+    fs::rename(away, folder.path()).unwrap();
+    promote(&node).await;
+    check_has_every_message(&node).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

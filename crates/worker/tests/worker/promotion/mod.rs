@@ -146,3 +146,26 @@ async fn is_refused(node: &Node, path: &str) -> bool {
     let response = node.get(path).await;
     response.status == 503 && response.text.contains("standby was promoted")
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_closed_cluster_is_read_only_once_all_is_loaded_or_if_the_caller_takes_it_as_loaded() {
+    let statuses = async |node: &Node, paths: &[&str]| {
+        let get = async |path: &&str| node.call(reqwest::Method::GET, path, &[], "").await.status;
+        futures::future::join_all(paths.iter().map(get)).await
+    };
+    let reads = ["/v1/keys", "/v1/keys?start=a&values=true", "/v1/leases/a"];
+    let exports = ["/v1/export", "/v1/export?share=1/1", "/v1/dead-letters"];
+    let (pair, restored) = (Pair::start().await, join(&TestStore::new(), config("restored")).await);
+    restored.client.take_load_step(&LoadStep::Begin("backup".into())).await.unwrap();
+    for node in [&pair.new.node, &restored] {
+        assert_eq!(statuses(node, &[reads, exports].concat()).await, [503; 6]);
+        for path in ["/v1/keys?as_loaded=true", "/v1/export?as_loaded=true"] {
+            eventually(async || statuses(node, &[path]).await == [200]).await;
+        }
+    }
+    let all = LoadStep::Advance("backup".into(), leaseflow_protocol::load::Load::PARTS_ALL);
+    restored.client.take_load_step(&all).await.unwrap();
+    for path in [reads, exports].concat() {
+        eventually(async || statuses(&restored, &[path]).await == [200]).await;
+    }
+}

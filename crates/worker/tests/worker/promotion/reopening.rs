@@ -104,7 +104,7 @@ async fn a_promoted_standby_opens_again_though_the_cut_that_it_went_back_to_was_
     let (store, lost, left, _folder) = gone_back_across_a_gap().await;
     fs::remove_dir_all(left).unwrap();
     let node = incarnate(&store, 1, false).await;
-    assert!(promote(&node).await);
+    assert!(!promote(&node).await, "it had served, so the shards that went back may lack commits");
     assert_eq!(node.add(&["a", &lost]).await, [3, 2]);
 }
 
