@@ -590,11 +590,8 @@ impl<'a> Finder<'a, '_> {
         let when_called = Vec::from_iter((self.frames.len() == 1).then_some(Fact::Always));
         match node {
             AstKind::Function(it) => {
-                return self.enter_function(
-                    node,
-                    it.id.as_ref().and_then(|it| it.symbol_id.get()),
-                    &it.params,
-                );
+                let name = it.id.as_ref().and_then(|it| it.symbol_id.get());
+                return self.enter_function(node, name, &it.params);
             }
             AstKind::ArrowFunctionExpression(it) => {
                 return self.enter_function(node, None, &it.params);
@@ -648,6 +645,20 @@ impl<'a> Finder<'a, '_> {
                     self.give_result(value);
                 }
             }
+            AstKind::ExportDefaultDeclaration(it) => {
+                let name =
+                    it.declaration.as_expression().and_then(Expression::get_identifier_reference);
+                name.inspect(|it| self.alias("default", &it.name));
+                keepers.push(Fact::Kept("default".into()));
+            }
+            _ => self.note_aliases(node),
+        }
+        keepers
+    }
+
+    /// Notes the other names that an import or an export gives.
+    fn note_aliases(&mut self, node: AstKind<'a>) {
+        match node {
             AstKind::ImportDeclaration(import) => {
                 for it in import.specifiers.iter().flatten() {
                     match it {
@@ -659,15 +670,8 @@ impl<'a> Finder<'a, '_> {
                 }
             }
             AstKind::ExportSpecifier(it) => self.alias(&it.exported.name(), &it.local.name()),
-            AstKind::ExportDefaultDeclaration(it) => {
-                let name =
-                    it.declaration.as_expression().and_then(Expression::get_identifier_reference);
-                name.inspect(|it| self.alias("default", &it.name));
-                keepers.push(Fact::Kept("default".into()));
-            }
             _ => {}
         }
-        keepers
     }
 }
 
