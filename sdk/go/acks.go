@@ -154,18 +154,20 @@ func (a *acks) sendLast(ctx context.Context) {
 	a.mutex.Lock()
 	for r := range a.unconfirmed {
 		sending.Add(1)
-		go func(r *request) {
+		go func(own request) {
 			defer sending.Done()
-			a.client.tellBeforeLeaving(ctx, r)
-		}(r.request)
+			a.client.tellBeforeLeaving(ctx, &own)
+		}(*r.request)
 	}
 	a.mutex.Unlock()
 	sending.Wait()
 }
 
 func (a *acks) insist(r *report) {
+	// A request notes how its attempts went, and sendLast may send this one at the same time.
+	own := *r.request
 	for ; a.life.Err() == nil; sleep(a.life, receiveWait) {
-		_, err := a.client.settle(a.life, r.request)
+		_, err := a.client.settle(a.life, &own)
 		// Events that are not released come again when their leases end.
 		if err != nil && (a.life.Err() != nil || willPass(err) && r.verb != verbRelease) {
 			continue
