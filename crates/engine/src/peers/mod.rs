@@ -326,7 +326,7 @@ mod tests {
     #[test]
     fn few_links_take_detours_however_long_they_are_congested() {
         let (view, mut peers, mut most) = (view(), Peers::new(Tenure(1), false), 0);
-        for now_ms in (0..20_000).step_by(10) {
+        for now_ms in 0..20_000 {
             for other in (2..200).map(Tenure).filter(|_| now_ms % (DEAD_LINK_MS - 100) == 0) {
                 peers.receive(other, Message::Pong(0), &view, now_ms);
                 peers.send(other, Message::Ping(now_ms), &view, now_ms);
