@@ -17,3 +17,9 @@ What waits for a stuck group is excused from the bound, so that other work goes 
 ## What is left
 
 [Recovery](../../crates/engine/src/recovery/redo.rs) still holds the newest value of every key in a journal before it writes any back. The journal is now far shorter, but it also has whatever the archive has yet to take. Writing back page by page is not enough, since one group that is out must not stop the reading for the others.
+
+## What real processes showed
+
+The fix is only a part. One run of the original trigger, on a very busy machine, peaked at 2,068 MiB, from 3,537, with 417 MiB to write back, from 967.
+Of the 300 runs, 71 committed and 229 timed out. The scripts have no executors and no append in flight for long, so the likely cause is that runs which are
+executing, or whose entries are not yet durable, count for nothing until then. That was not traced. The bug stays open.

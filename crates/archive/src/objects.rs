@@ -108,7 +108,9 @@ impl Archive {
     pub async fn check_keeps_bases(&self) -> Result<(), Error> {
         let effect = "a base could be replaced while it is being restored; keep the archive on one \
                       that has conditional puts";
-        self.probe(PROBE, effect).await
+        self.probe(PROBE, effect).await?;
+        // Like every other object, it is renewed before a bucket's own rule could expire it.
+        self.put_plain(PROBE.into(), String::new()).await
     }
 
     /// Fails, and names the `effect`, if the empty object at `path` can be created twice.
