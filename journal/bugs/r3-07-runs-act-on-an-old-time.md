@@ -14,8 +14,19 @@
 
 The earlier options all dated a timer before it reached the engine, where a pause could still follow. As it executes, nothing can come between the bounds that date it and the bounds that it judges deadlines by.
 
-**Left.** A request that waits can find no key where another run, with a later `tx.now`, has expired one. Nothing is left of the key to say so, and the reference says as much.
+**Open.** An independent check paused the store for 1.4 s while clients read keys with `GET`. Timers then found those keys gone up to 732 ms before their deadlines by `tx.now`. A run is dated anew only if it sees the deadline pass itself, and a `GET` or a run that expires the key first leaves plain absence. Any run that waits can meet the same. The reference used to excuse this, and no longer does. `a_run_that_waited_has_a_tx_now_that_says_so_though_a_get_expired_the_key_first` shows it with a request, and is expected to fail.
 
 **Cost.** One comparison for each run. A run that is dated anew runs twice. Cutoffs have their own entry.
 
 **Tests.** `a_timer_that_runs_after_a_pause_meets_deadlines_at_its_own_time`, which now reads the key, and `a_run_that_finds_a_deadline_passed_has_a_tx_now_that_says_so`. The planted bugs are `timer-keeps-an-old-date` and `key-is-gone-before-tx-now`.
+
+## Options for what is open
+
+None is built, and the costs are reasoned, not measured. An ordinary commit must pay nothing.
+
+1. **Expiry leaves a tombstone that holds the deadline.** A run that reads one notes it in `last_passed_ms`, as if it had expired the key itself, and `is_outdated` does the rest. This is exact, and holds across workers and failovers, since the tombstone goes wherever the key does. Only a run that meets an expired key pays. But it is a new stored form, gated on a cluster version. Listings, exports, counters and the sweep must take it for absence, and the sweep must delete it later, which is a second write for each expired key. It must outlast every date that a run may still have. Timers are retried without end, so a run whose date is older than the tombstones' life must be dated anew before it runs.
+2. **Each worker keeps the latest deadline that it has acted on.** A run that is dated before that mark and reads an absent key is dated anew. Nothing is stored, and it is a few lines for one worker. But the key may have expired at another worker, so the mark must travel with keys and through the store, and a worker that takes over must start from the present. Where keys expire all the time, ordinary runs that create a key would often run twice.
+3. **Date anew every run that is over 100 ms old and reads an absent key.** This needs no state and no format. But it leaves the last 100 ms, and more when the lower bound is stale, as it is just after a pause, unless the run waits for a reading of the time. It runs ordinary commits twice just when the cluster is behind, and changes their `tx.now` in clusters with no deadlines at all. A run that names keys after `tx.now` finds new absent keys each time.
+4. **Let a `GET` answer without deleting the key.** This breaks "once seen gone, it stays gone", and does nothing about another run that expires the key.
+
+The first is the one to build: it alone keeps the rule whole and leaves ordinary commits alone. It changes a format, so it is not small.

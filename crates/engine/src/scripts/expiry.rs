@@ -101,6 +101,26 @@ fn a_run_that_finds_a_deadline_passed_has_a_tx_now_that_says_so() {
     }
 }
 
+/// The run is taken 700 ms before the deadline, by a clock that is right, and runs after it.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_run_that_waited_has_a_tx_now_that_says_so_though_a_get_expired_the_key_first() {
+    let fits_its_date = |get_comes_first: bool| {
+        let mut world = with_an_expiring_key();
+        world.store_time = StoreTime::at(DEADLINE_MS);
+        if get_comes_first {
+            world.submit_at(A, Operation::Get { key: "x".into() }, DEADLINE_MS, 10_000);
+            world.wait(100);
+        }
+        let ticket = world.submit_at(A, on_x("read_and_tell_time"), DEADLINE_MS - 700, 10_000);
+        world.wait(100);
+        let [count, now_ms] = world.result(ticket)[..] else { panic!("expected two numbers") };
+        count == 1 || now_ms >= DEADLINE_MS
+    };
+    assert!(fits_its_date(false));
+    assert!(fits_its_date(true), "known issue: the key is gone before its deadline by tx.now");
+}
+
 #[test]
 fn a_timers_delay_begins_neither_early_nor_before_tx_now_nor_far_ahead() {
     let mut world = with_an_expiring_key();
