@@ -36,8 +36,6 @@ const CALLING_BACK: [&str; 15] = [
     "replaceAll",
     "step",
 ];
-/// Methods that give what their object holds.
-const READING: [&str; 5] = ["get", "at", "find", "values", "entries"];
 const GROWING: [&str; 4] = ["push", "unshift", "add", "set"];
 const DRAWING: [&str; 3] = ["pop", "shift", "splice"];
 /// How many parameters are followed through another name of their function.
@@ -111,6 +109,20 @@ struct Finder<'a, 'b> {
 fn is_definition(node: Option<AstKind<'_>>) -> bool {
     matches!(node, Some(AstKind::CallExpression(call))
         if matches!(call.callee_name(), Some("workflow" | "query")) && call.callee.is_identifier_reference())
+}
+
+/// Whether a call is a collection's own read. A repository's `get(tx, id)` only shares its name.
+fn gives_what_is_held(method: &str, arguments: &[Argument<'_>]) -> bool {
+    matches!(method, "get" | "at" | "find" | "values" | "entries")
+        && arguments.len() <= 1
+        && !arguments.iter().filter_map(Argument::as_expression).any(|it| it.is_specific_id("tx"))
+}
+
+/// Whether this is a new array, though what it holds may last.
+fn is_listing(value: &Expression<'_>) -> bool {
+    as_call(value).and_then(method).is_some_and(|(object, name)| {
+        object.is_specific_id("Object") && matches!(name, "values" | "entries")
+    })
 }
 
 impl<'a> Finder<'a, '_> {
@@ -188,7 +200,11 @@ impl<'a> Finder<'a, '_> {
         let object = first.filter(|_| object.is_specific_id("Object")).unwrap_or(object);
         let holder = self.value_lasts(object, depth + 1).into_iter();
         let and_result = |it| Fact::Both([it, result.clone()].into());
-        if READING.contains(&name) { holder.collect() } else { holder.map(and_result).collect() }
+        if gives_what_is_held(name, &call.arguments) {
+            holder.collect()
+        } else {
+            holder.map(and_result).collect()
+        }
     }
 
     /// The place that is assigned, and when it outlives this function.
@@ -382,7 +398,7 @@ impl<'a> Finder<'a, '_> {
         let lasts_if = self.value_lasts(object, 0);
         let arguments = Vec::from_iter(call.arguments.iter().filter_map(Argument::as_expression));
         match (name, &arguments[..]) {
-            ("set", [key, value]) => {
+            ("set", [key, value]) if !key.is_specific_id("tx") => {
                 let path = self.names.path(object, 0).map(|it| it.and(self.names.key(key)));
                 self.store(call.span, lasts_if.clone(), path, value);
             }
@@ -398,6 +414,7 @@ impl<'a> Finder<'a, '_> {
             }
             // `push` gives the new length.
             _ if (DRAWING.contains(&name) || name == "push" || name == "unshift")
+                && !is_listing(object)
                 && self.is_used(call.span) =>
             {
                 self.count(call.span, lasts_if.clone(), None);
