@@ -17,3 +17,7 @@
 **Cost.** Some sound code is refused, such as `Object.keys` of that namespace, and a package that tries computed names which are not installed. Each error names a remedy of one line.
 
 **Tests.** `a_package_does_not_do_without_a_file_whose_name_it_computes`, `a_package_may_try_for_what_node_has_built_in_or_lacks_too`, `a_name_of_commonjs_that_may_change_is_not_exported_again`, `a_name_of_commonjs_that_stays_is_exported_again` and `a_namespace_with_an_erased_const_enum_is_used_only_by_fixed_names`.
+
+**Babel's `export *`.** An independent check found that a name still went stale behind it, since its getters have computed names. A file with such a getter is now taken to pass on every name of the files that it requires.
+
+**Open.** The same check found that a package still falls back in silence if its `try` has `require(__dirname + "/" + name)`, `path.join(__dirname, name)`, `require.resolve` or `module.require`. Each throws before the bundle's `require` is given the name, so nothing ends the run. `a_package_does_not_do_without_a_file_that_it_finds_by_other_means_of_node` is expected to fail.

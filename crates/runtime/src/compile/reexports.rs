@@ -92,6 +92,10 @@ fn may_change<'a>(units: &Units<'a>, file: &'a Unit, name: &'a str) -> bool {
         }
         let reexported = usage.reexported.iter().filter_map(|it| module.imports.get(it));
         left.extend(reexported.map(|it| (units[it.as_str()], name)));
+        // Babel's `export *` gives each name of what it requires a getter, by a computed key.
+        if own.getters.iter().any(|it| it.0 == EVERY_NAME) {
+            left.extend(module.imports.values().map(|it| (units[it.as_str()], name)));
+        }
         for (_, read) in own.getters.iter().filter(|it| it.0 == name) {
             match read {
                 Read::Variable(variable) if !own.variables.contains(variable) => {}
@@ -224,6 +228,7 @@ impl<'a> Finder<'a, '_> {
             Some((Some("defineProperty"), Some(Argument::StringLiteral(name)))) if key == "get" => {
                 name.value.to_string()
             }
+            Some((Some("defineProperty"), Some(_))) if key == "get" => EVERY_NAME.to_owned(),
             // As esbuild and swc list a module's exports.
             Some((Some("__export" | "_export"), _)) => key.to_string(),
             _ => return,

@@ -200,3 +200,16 @@ fn a_package_that_would_be_doubled_changes_the_build_of_no_other() {
     ];
     assert_eq!(result_of(COMMONJS, &files), Ok(json!(["web", 30])));
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_package_does_not_do_without_a_file_that_it_finds_by_other_means_of_node() {
+    let mut silent = vec![
+        "require(__dirname + '/rates')",
+        "require(require('path').join(__dirname, 'rates'))",
+        "require(require.resolve('./rat' + 'es'))",
+        "module.require('./rat' + 'es')",
+    ];
+    silent.retain(|call| with_package(&trying(call), "") == Ok(committed("0")));
+    assert!(silent.is_empty(), "known issue: {silent:#?}");
+}

@@ -160,3 +160,42 @@ fn a_counter_is_followed_across_files_and_spared_in_a_package() {
         compile_files(&[("main.ts", top_level), (&package, text)]).expect(text);
     }
 }
+
+fn is_deployed(top_level: &str, body: &str) -> bool {
+    compile_files(&[("main.ts", &format!("{IMPORT} {top_level}; {}", main_with(body)))]).is_ok()
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_counter_in_a_list_or_behind_a_lazy_getter_fails_the_deploy() {
+    let top_level = "let used = [0];
+        const lazy = (make) => { let it; return () => it ??= make() }, state = lazy(() => ({ n: 0 }))";
+    let mut missed = vec![
+        "const n = used.at(-1) + 1; used.push(n); return n",
+        "const n = Math.max(...used) + 1; used.push(n); return n",
+        "used = [...used, 1]; return used.length",
+        "return ++state().n",
+    ];
+    missed.retain(|body| is_deployed(top_level, body));
+    assert!(missed.is_empty(), "known issue: {missed:#?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn what_a_lasting_service_makes_or_reads_for_one_run_is_no_counter() {
+    let mut refused = vec![
+        (
+            "class Ledger { total = 0; add(n) { this.total += n } }
+            class Service { pay(n) { const it = new Ledger(); it.add(n); return it.total } }
+            const service = new Service()",
+            "return service.pay(1)",
+        ),
+        ("const T = { a: 1, b: 2 }", "const all = Object.values(T); return all.pop()"),
+        (
+            "const wallet = { get: (t) => t.get('k') }, pay = (t) => { wallet.get(t).cents += 5 }",
+            "pay(tx)",
+        ),
+    ];
+    refused.retain(|(top_level, body)| !is_deployed(top_level, body));
+    assert!(refused.is_empty(), "known issue: {refused:#?}");
+}

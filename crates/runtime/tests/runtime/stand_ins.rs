@@ -155,3 +155,13 @@ fn a_name_of_commonjs_that_stays_is_exported_again() {
     let beside_one_that_changes = [TARIFF[0], ("index.ts", "export { tip } from './tariff'")];
     assert_as_tsc(COMMONJS, &beside_one_that_changes, &["export { tip as result } from './index'"]);
 }
+
+#[test]
+fn a_name_that_may_change_behind_getters_with_computed_names_is_not_exported_again() {
+    let main = "import { fee, set } from './index'; set(30); export const result = fee";
+    let tariff = "var inner = require('./inner'); Object.keys(inner).forEach(function (key) {
+        Object.defineProperty(exports, key, { enumerable: true, get: function () { return inner[key] } }) })";
+    let files = [("tariff.js", tariff), ("index.ts", BARRELS[0]), ("inner.js", TARIFF[0].1)];
+    let error = refusal(COMMONJS, &files, main);
+    assert!(error.contains("index.ts:1") && error.contains("first value"), "{error}");
+}
