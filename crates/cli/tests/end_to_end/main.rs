@@ -14,6 +14,7 @@ mod dev;
 mod expiry;
 mod failures;
 mod fixtures;
+mod forks;
 mod full_disks;
 mod going_back;
 mod harness;
