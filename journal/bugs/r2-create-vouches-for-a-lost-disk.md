@@ -19,5 +19,5 @@ a founder's folder is damaged before the store first serves; every replica of on
 
 **Tests.** `a_majority_that_is_created_again_waits_for_an_operator`, and the four scripts after it. `founders_that_are_created_again_do_not_stand_in_for_damaged_data`. The planted bug is `second-creation-vouches-for-a-lost-disk`.
 
-**Left.** If the surviving replica stopped before its group's first election, its disk is just as in a retry, and the group starts empty: `a_majority_that_is_created_again_waits_though_the_rest_never_saw_an_election`.
+**Left, and [closed since](r3-10-commands-lose-more-than-they-say.md).** If the surviving replica stopped before its group's first election, its disk is just as in a retry, and the group starts empty: `a_majority_that_is_created_again_waits_though_the_rest_never_saw_an_election`.
 If no founder has its disk, `--create` on a majority makes a new store, which is its purpose.

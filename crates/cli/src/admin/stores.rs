@@ -1,11 +1,12 @@
 //! `leaseflow stores` and `go-on-without`: changing the store's nodes and groups, while it serves.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use leaseflow_net::tls::Transport;
-use leaseflow_store::{Client, GroupCounts, NodeIndex, Progress, Shape};
+use leaseflow_store::{Client, GroupCounts, NodeIndex, NodeStatus, Progress, Shape};
 
 use crate::process::stop_requested;
 
@@ -203,17 +204,26 @@ pub(crate) struct GoOnArgs {
     /// Confirm that acknowledged writes which only that node has will be lost.
     #[arg(long, required = true)]
     accept_data_loss: bool,
+    /// Go on even though this group would lose keys of any age, which then read as absent.
+    /// The refusal names such groups.
+    #[arg(long, value_name = "GROUP", value_delimiter = ',')]
+    accept_lost_keys: Vec<String>,
 }
 
-pub(crate) async fn go_on_without(GoOnArgs { index, access, .. }: GoOnArgs) -> Result<()> {
+pub(crate) async fn go_on_without(args: GoOnArgs) -> Result<()> {
+    let GoOnArgs { index, access, accept_lost_keys, .. } = args;
     let store = access.connect().await?;
-    let is_awaited = |status: leaseflow_store::NodeStatus| {
+    let statuses = Vec::from_iter(store.status().await.into_values().flatten());
+    let is_awaited = |status: &NodeStatus| {
         status.awaiting().contains(&index) || status.index == index && status.has_stopped_replicas()
     };
     ensure!(
-        store.status().await.into_values().flatten().any(is_awaited),
+        statuses.iter().any(is_awaited),
         "no replica is waiting for store node {index}, so nothing was changed"
     );
+    for group in groups_that_lose_keys(&statuses, &accept_lost_keys)? {
+        store.accept_lost_keys(group).await?;
+    }
     for (told, reply) in store.go_on_without(index).await {
         if let Err(error) = reply
             && told != index
@@ -228,4 +238,28 @@ pub(crate) async fn go_on_without(GoOnArgs { index, access, .. }: GoOnArgs) -> R
          `leaseflow tokens list`, and revoke any that should not be there."
     );
     Ok(())
+}
+
+/// The groups that would lose keys of any age. Fails unless all of them are `accepted`.
+fn groups_that_lose_keys<'a>(
+    statuses: &'a [NodeStatus],
+    accepted: &[String],
+) -> Result<Vec<&'a str>> {
+    let groups = statuses.iter().flat_map(|status| &status.groups);
+    let shares: BTreeMap<_, _> = groups
+        .filter_map(|group| Some((group.name.as_str(), group.would_lose_one_key_in?)))
+        .collect();
+    let names = Vec::from_iter(shares.keys().copied());
+    let losses = Vec::from_iter(
+        shares.iter().map(|(name, share)| format!("{name} (up to 1/{share} of all keys)")),
+    );
+    ensure!(
+        names.iter().all(|name| accepted.iter().any(|it| it == name)),
+        "this may lose keys of any age, and not only the last writes, so nothing was changed. The \
+         disks that have answered are from before a split filled {}. Start a node with a newer disk, \
+         or restore a backup. To have those keys read as absent instead, add --accept-lost-keys {}",
+        losses.join(" and "),
+        names.join(",")
+    );
+    Ok(names)
 }

@@ -15,6 +15,7 @@ mod expiry;
 mod failures;
 mod fixtures;
 mod full_disks;
+mod giving_up;
 mod going_back;
 mod harness;
 mod healing;

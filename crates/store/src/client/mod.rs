@@ -143,6 +143,22 @@ impl Client {
         self.ask_all(Purpose::GoOnWithout(node)).await
     }
 
+    /// Lets the next [`Client::go_on_without`] start the group called `name`, though that
+    /// [loses keys of any age](crate::GroupStatus::would_lose_one_key_in). They then read as absent.
+    pub async fn accept_lost_keys(&self, name: &str) -> Result<(), Unavailable> {
+        let statuses = self.status().await;
+        let group = self.directory.groups().into_iter().find(|group| group.to_string() == name);
+        let group = group.ok_or_else(|| Unavailable(format!("the store has no group {name}")))?;
+        for status in statuses.values().flatten() {
+            if status.groups.iter().any(|it| it.name == name && it.would_lose_one_key_in.is_some())
+            {
+                let told = self.directory.ask::<()>(status.index, Purpose::AcceptLostKeys(group));
+                told.await.map_err(|error| Unavailable(error.to_string()))?;
+            }
+        }
+        Ok(())
+    }
+
     async fn ask_all<T: serde::de::DeserializeOwned>(
         &self,
         purpose: Purpose,

@@ -241,9 +241,9 @@ fn one_founder_that_is_created_again_loses_no_write_and_needs_no_operator() {
     assert_eq!(has_the_write(&mut world), Some(true));
 }
 
-/// The third has settled on their first nonces.
+/// The third has settled on their first nonces, so it cannot tell that they never served.
 #[test]
-fn founders_that_could_not_reach_each_other_may_both_be_created_again() {
+fn a_first_creation_that_was_botched_is_mended_by_creating_every_founder_again() {
     for seed in seeds(0..12) {
         println!("seed {seed}");
         let mut world = World::new(seed, SHAPE, 1 << 20);
@@ -256,19 +256,20 @@ fn founders_that_could_not_reach_each_other_may_both_be_created_again() {
         world.start(one);
         world.run_for(seed / 3 % 4 * 700);
         world.start(other);
+        world.run_for(3000);
+        assert_eq!(has_the_write(&mut world), None);
+        create_again(&mut world, &FOUNDERS, 1000);
         world.run_until("became ready", World::is_ready);
     }
 }
 
 /// To node 2, all is just as in the script above.
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_majority_that_is_created_again_waits_though_the_rest_never_saw_an_election() {
     let mut world = with_node_2_behind(0);
     let placement = world.nodes[2].disk.state().durable.placement.clone();
     create_without_starting(&mut world, &FOUNDERS, 100);
     world.nodes[2].disk.state().durable.placement = placement;
     FOUNDERS.into_iter().for_each(|node| world.start(node));
-    world.run_for(3000);
-    assert_ne!(has_the_write(&mut world), Some(false), "known issue: it passes for a retry");
+    assert_only_an_operator_gives_up_the_write(&mut world, &[0]);
 }

@@ -52,6 +52,8 @@ pub(crate) struct Roll {
     pub zones: Zones,
     /// Those that do not answer, and what to say of each if it is needed.
     pub down: BTreeMap<NodeIndex, Unavailable>,
+    /// Those that have a replica which has stopped.
+    pub stopped: Nodes,
 }
 
 impl Client {
@@ -170,6 +172,8 @@ impl Client {
             return Err(Unavailable(format!("{replicas} replicas need as many nodes; {advice}")));
         }
         let mut statuses = self.status().await;
+        let stopped = statuses.values().flatten().filter(|status| status.has_stopped_replicas());
+        let stopped = &stopped.map(|status| status.index).collect() & nodes;
         let zone = |node: NodeIndex| match statuses.remove(&node) {
             Some(Ok(status)) => Ok((node, status.zone)),
             Some(Err(Unavailable(why))) => {
@@ -184,7 +188,7 @@ impl Client {
         let known = self.directory.placement();
         let last_zone = |node| known.addresses.get(&node)?.zone.clone();
         zones.extend(down.keys().map(|node| (*node, last_zone(*node))));
-        Ok(Roll { zones, down })
+        Ok(Roll { zones, down, stopped })
     }
 
     /// Returns once `group` can create no child on a node outside `desired`.

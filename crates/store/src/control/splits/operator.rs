@@ -96,13 +96,20 @@ impl Client {
             // Or one that was to bring a removed node back. If too few are left, this takes over.
             let is_too_narrow = nodes.len() < self.shape().replicas.into();
             let nodes = if is_too_narrow { &in_use() | &desired.nodes } else { nodes };
-            let Roll { zones, down } = self.call_roll(&nodes).await?;
+            let Roll { zones, down, stopped } = self.call_roll(&nodes).await?;
             if is_too_narrow && let Some(node) = down.keys().find(|node| has_left(**node)) {
                 let why = format!("an unfinished command wants store node {node}, which is down");
                 return Err(Unavailable(format!("{why}; run `stores balance` first")));
             }
             if let Some(refusal) = down.into_values().next() {
                 return Err(refusal);
+            }
+            // A child there would be filled from the other history, and replace half of that node's.
+            if let Some(node) = stopped.first() {
+                return Err(Unavailable(format!(
+                    "store node {node} has a replica that has stopped, and a split would mix its \
+                     history with the others'; choose a history first, as `leaseflow status` says"
+                )));
             }
             if let Some(node) = self.find_hung_log(&nodes).await {
                 return Err(saves_nothing(node));

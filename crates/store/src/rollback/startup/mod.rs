@@ -164,14 +164,10 @@ pub(crate) fn highest(reports: &Reports) -> CatchUpTarget {
     CatchUpTarget { leadership, position, unanimous: true }
 }
 
-/// Those of the founders that were `created_again` whose founding entry may hide a lost log. There are
-/// none if a replica that was created only once, like all the rest, has seen no election: that is a retry.
+/// Those of the founders that were `created_again` whose founding entry may hide a lost log. That no
+/// other replica has seen an election shows nothing, since it may have been down for them all.
 fn emptied(reports: &Reports, created_again: &Nodes) -> Nodes {
-    let logs = || reports.iter().filter(|(_, report)| report.hard_state.position.is_some());
-    let is_unused = |it: HardState| it.vote.is_none() && it.position <= Some(FIRST_LOG_ID);
-    let is_retry = logs().any(|(node, _)| !created_again.contains(node))
-        && reports.values().all(|report| is_unused(report.hard_state));
-    let new = logs().filter(|(_, report)| report.is_as_created() && !is_retry);
+    let new = reports.iter().filter(|(_, report)| report.is_as_created());
     &new.map(|(node, _)| *node).collect() & created_again
 }
 
