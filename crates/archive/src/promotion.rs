@@ -131,7 +131,7 @@ impl Archive {
         Ok(self.promoted().await?.is_none())
     }
 
-    async fn put_plain(&self, path: Path, entry: String) -> Result<(), Error> {
+    pub(crate) async fn put_plain(&self, path: Path, entry: String) -> Result<(), Error> {
         self.check_owner().await?;
         let store = self.store.clone();
         Ok(self
