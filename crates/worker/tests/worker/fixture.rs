@@ -19,6 +19,8 @@ use tokio::sync::watch;
 
 /// Long enough that only a hang reaches it.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
+/// Where a store's clock begins: the earliest time that a workflow may name, so a timer for it is due.
+const START_MS: u64 = 1_000_000_000_000;
 
 pub(crate) const WORKFLOWS: &str = r#"
 import { workflow, abort } from "leaseflow";
@@ -129,7 +131,7 @@ impl Store for TestStore {
         let reply = if stuck.load(Ordering::SeqCst) || self.down.load(Ordering::SeqCst) {
             Err(Unavailable("the test has cut it off".to_owned()))
         } else {
-            self.memory.lock().apply(request, self.origin.elapsed().as_millis() as u64)
+            self.memory.lock().apply(request, START_MS + self.origin.elapsed().as_millis() as u64)
         };
         Box::pin(async move {
             is_slow.wait_for(|is_slow| !(*is_slow && is_write_back)).await.ok();

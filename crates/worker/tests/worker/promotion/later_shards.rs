@@ -156,7 +156,7 @@ async fn a_standby_that_an_earlier_release_promoted_notes_its_cut_before_it_serv
     assert_eq!(store.memory.lock().meta().view().load.unwrap().source, source);
     put_back(&store, &following, 1);
     let node = incarnate(&store, 2, false).await;
-    assert!(promote(&node).await);
+    assert!(!promote(&node).await, "a shard that had served was loaded again");
     assert_eq!(add_to_all(&node).await, [2; PAYMENTS]);
 }
 
@@ -173,7 +173,12 @@ async fn no_queue_is_checked_while_a_shard_is_loaded_again_and_every_message_com
     let_pass(&store, 4000).await;
     let view = store.memory.lock().meta().view();
     assert!(view.is_closed() && view.has_unchecked_queues && view.has_quoted_ids);
-    fs::rename(away, folder.path()).unwrap();
+    // A write that was under way may have made the folder again.
+    eventually(async || {
+        fs::remove_dir_all(folder.path()).ok();
+        fs::rename(&away, folder.path()).is_ok()
+    })
+    .await;
     promote(&node).await;
     check_has_every_message(&node).await;
 }
