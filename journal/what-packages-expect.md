@@ -23,6 +23,8 @@ An independent check of about 110 packages found two more that are harmless, `im
 
 ## Counters
 
+[Rehearsals have since come back](module-counters.md), in a form that replaces the checks at deploy below.
+
 `@sapphire/snowflake` repeats within a millisecond, and lodash's `uniqueId` always does, so records replaced each other.
 
 | Option | Verdict |

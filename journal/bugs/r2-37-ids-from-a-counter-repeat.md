@@ -11,3 +11,5 @@
 **Cost.** A harmless use of either shape needs `allowAtLoad`.
 
 **Tests.** Those of `tests/runtime/repeats.rs`.
+
+**Since.** Both shapes are gone, and [a rehearsal](../module-counters.md) finds these counters like any other.

@@ -15,3 +15,5 @@
 **Test.** `a_method_of_tx_may_be_called_back_by_anything`.
 
 **Tried and undone** (`aac6773e`). Any spread that ended in a number and a text was taken for a callback's. An independent check found that `tx.delete(...['a', 'b', 3, 'c'])` then committed. A needless abort is the lesser fault.
+
+**Since.** The stack tells the two apart where a built-in is the caller. If `replace` or `forEach` has called a function, and the call ends with that function's own rest parameter or `arguments`, the user wrote none of them. `call`, `apply` and `Reflect.apply` do not count, since they pass the user's own. The test now passes. A callback of a function in JavaScript still throws, since it is exactly `drop(...keys)`.

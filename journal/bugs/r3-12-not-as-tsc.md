@@ -21,3 +21,13 @@
 **Babel's `export *`.** An independent check found that a name still went stale behind it, since its getters have computed names. A file with such a getter is now taken to pass on every name of the files that it requires.
 
 **Open.** The same check found that a package still falls back in silence if its `try` has `require(__dirname + "/" + name)`, `path.join(__dirname, name)`, `require.resolve` or `module.require`. Each throws before the bundle's `require` is given the name, so nothing ends the run. `a_package_does_not_do_without_a_file_that_it_finds_by_other_means_of_node` is expected to fail.
+
+**Since.** Every step of a search for a file now ends the run, and not only the last. `require.resolve` and `module.require` lead to the bundle's `require`. A read of `__dirname` or `__filename`, of `process` inside a required name, or of another file's `require` is respelled as a call that ends the run. So is a `require` of `path`, `fs` and their kin, in a file that has any of those or a computed name. Only a step that is really taken counts, so a branch for Node costs nothing. That test now passes, with 14 ways.
+
+| Option | Verdict |
+|---|---|
+| Give packages a made-up `__dirname` and a `path` | `typeof __dirname` would send them down their branch for Node, and we would imitate a module. |
+| End the run at any `require("path")` | Packages try for it only to learn the separator. |
+| End it when a `try` with a search in it catches anything | The `try` may be in a caller, and may catch the package's own errors. |
+
+A `require.resolve` of a package that is not installed ends the run too, though Node would only throw. `allowAtLoad` excuses it.

@@ -11,7 +11,7 @@
 | The same in packages | It refused zod. |
 | **Follow what lasts, in the project's own files** | Chosen |
 
-**Fix.** [`compile/counters`](../../crates/runtime/src/compile/counters/mod.rs) asks two things of each write in a function. Is the new value computed from the same place? And does a module's variable reach that place, through an alias, a parameter, a closure of a function that is called at load, or an instance that is kept? If both hold, the deploy fails. A collection that is grown and measured, or drawn from, and a lasting iterator count too.
+**Fix.** `compile/counters` asked two things of each write in a function. Is the new value computed from the same place? And does a module's variable reach that place, through an alias, a parameter, a closure of a function that is called at load, or an instance that is kept? If both hold, the deploy fails. A collection that is grown and measured, or drawn from, and a lasting iterator count too.
 
 **Cost.** One `allowAtLoad` for a harmless counter, such as a count of cache hits, or one that a named closure steps only at load. Nothing at run time. In the repository only tests were refused: those that count on purpose, and one generator of test data. No example or recipe was.
 
@@ -24,3 +24,5 @@
 **Open: false alarms.** A kept class keeps every class that its methods mention, so a service's local `new Ledger()` is refused. So are a `pop` from a variable that holds `Object.values(T)`, and a change to the result of an own `get(t)`. The remedy, `allowAtLoad`, also lets `Math.random()` at load through. `what_a_lasting_service_makes_or_reads_for_one_run_is_no_counter` is expected to fail.
 
 **Open: misses.** `used.at(-1) + 1` or `Math.max(...used) + 1` before a `push`, `used = [...used, 1]` with its length, and `++state().n` behind a lazy getter all deploy. No value is followed into `push`, a spread is not taken for growth, and a closure's result is not followed out of its factory. `a_counter_in_a_list_or_behind_a_lazy_getter_fails_the_deploy` is expected to fail.
+
+**Since.** The finder is deleted, with both of those faults. [A rehearsal of the run](../module-counters.md) replaces it, and that entry has the present tests.

@@ -158,8 +158,8 @@ export function abort(code: string, message?: string): never;
 /**
  * Lets these packages, or these files by their paths from the entry's folder, draw random numbers
  * and read the clock as they load. Every run starts from what they got, so ids made from it repeat.
- * A name in a literal string may also keep a counter in a variable, which starts again in every
- * run, and catch the error of a `require` whose name is computed.
+ * A workflow whose `run` is in one of them may also count in a variable, which starts again in every
+ * run. A package that is named in a literal string may catch the error of a search for a file.
  */
 export function allowAtLoad(...names: string[]): void;
 

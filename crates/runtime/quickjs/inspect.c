@@ -417,6 +417,37 @@ bool JS_HasWeakValue(JSContext *ctx, JSValueConst object)
     return false;
 }
 
+/* Whether a built-in, such as replace, has called `caller` back, and that passes on to `callee` the
+   arguments that it has no names for. The user then wrote none of them. */
+static bool passes_on_callback_arguments(JSContext *ctx, JSStackFrame *caller, JSStackFrame *callee)
+{
+    JSFunctionBytecode *code = JS_GetFunctionBytecode(caller->cur_func);
+    JSValue *given = caller->arg_buf;
+    int count = code->arg_count == 0 ? caller->arg_count : 0;
+
+    if (!caller->prev_frame || JS_GetClassID(caller->prev_frame->cur_func) != JS_CLASS_C_FUNCTION)
+        return false;
+    /* these pass the user's own */
+    void *built_in = JS_VALUE_GET_OBJ(caller->prev_frame->cur_func)->u.cfunc.c_function.generic;
+    if (built_in == js_function_call || built_in == js_function_apply || built_in == js_reflect_apply)
+        return false;
+    for (int pos = 0; pos < code->byte_code_len; pos += short_opcode_info(code->byte_code_buf[pos]).size) {
+        uint32_t length;
+        if (code->byte_code_buf[pos] == OP_rest && code->arg_count > 0 &&
+            js_get_fast_array(ctx, caller->arg_buf[code->arg_count - 1], &given, &length))
+            count = length;
+    }
+    if (count == 0 || count > callee->arg_count)
+        return false;
+    for (int i = 0; i < count; i++) {
+        JSValue ours = given[i], theirs = callee->arg_buf[callee->arg_count - count + i];
+        if (JS_VALUE_GET_TAG(ours) != JS_VALUE_GET_TAG(theirs) ||
+            (JS_VALUE_HAS_REF_COUNT(ours) && JS_VALUE_GET_PTR(ours) != JS_VALUE_GET_PTR(theirs)))
+            return false;
+    }
+    return true;
+}
+
 /* Whether the function this many calls up the stack was called as `it.name(a, b)`, or with `...`. */
 bool JS_IsMethodCall(JSContext *ctx, int levels_up, bool may_spread)
 {
@@ -432,9 +463,87 @@ bool JS_IsMethodCall(JSContext *ctx, int levels_up, bool may_spread)
     if (call[2] != 0)
         return false;
     if (*call == OP_apply)
-        return may_spread;
+        return may_spread && !passes_on_callback_arguments(ctx, caller, callee);
     /* A bound function passes a copy of the arguments, which is not on the caller's stack. */
     uintptr_t offset = (uintptr_t)callee->arg_buf - (uintptr_t)caller->var_buf;
     return (*call == OP_call_method || *call == OP_tail_call_method) &&
            offset < (code->var_count + code->stack_size) * sizeof(JSValue);
+}
+
+typedef void StateListener(void *listener, const void *start, size_t bytes);
+
+static void list_object_state(JSRuntime *rt, JSObject *p, StateListener *note, void *listener)
+{
+    size_t used = p->shape->prop_count * sizeof(JSProperty);
+    size_t room = js_malloc_usable_size_rt(rt, p->prop);
+    struct list_head *el;
+
+    /* a new property goes into the spare room, or moves them all */
+    note(listener, &p->prop, sizeof(p->prop));
+    note(listener, (char *)p->prop + used, room - used);
+    for (int i = 0; i < p->shape->prop_count; i++) {
+        JSProperty *pr = &p->prop[i];
+        /* a built-in that is made at its first use is no change */
+        if ((get_shape_prop(p->shape)[i].flags & JS_PROP_TMASK) != JS_PROP_AUTOINIT ||
+            js_autoinit_get_id(pr) != JS_AUTOINIT_ID_PROP ||
+            ((JSCFunctionListEntry *)pr->u.init.opaque)->def_type == JS_DEF_OBJECT)
+            note(listener, pr, sizeof(*pr));
+    }
+    note(listener, &p->u, sizeof(p->u));
+    switch (p->class_id) {
+    case JS_CLASS_ARRAY:
+    case JS_CLASS_ARGUMENTS:
+        if (p->fast_array)
+            note(listener, p->u.array.u.values, p->u.array.count * sizeof(JSValue));
+        break;
+    case JS_CLASS_ARRAY_BUFFER:
+        note(listener, p->u.array_buffer, sizeof(int));
+        note(listener, p->u.array_buffer->data, p->u.array_buffer->byte_length);
+        break;
+    case JS_CLASS_MAP ... JS_CLASS_WEAKSET:
+        note(listener, p->u.map_state, sizeof(JSMapState));
+        list_for_each(el, &p->u.map_state->records)
+            note(listener, list_entry(el, JSMapRecord, link), sizeof(JSMapRecord));
+        break;
+    case JS_CLASS_GENERATOR:
+        if (p->u.generator_data && p->u.generator_data->state != JS_GENERATOR_STATE_COMPLETED) {
+            JSValue *frame = p->u.generator_data->func_state.frame.arg_buf;
+            note(listener, frame, js_malloc_usable_size_rt(rt, frame));
+        }
+        /* fall through */
+    case JS_CLASS_ITERATOR_CONCAT ... JS_CLASS_REGEXP_STRING_ITERATOR:
+        note(listener, p->u.opaque, js_malloc_usable_size_rt(rt, p->u.opaque));
+    }
+}
+
+/* Fills the spare room for properties with what is no value, so that a new one is a change whatever
+   was there before. Unlike the rest of this file it writes, so it comes before the snapshot. */
+void JS_FillSpareRoom(JSRuntime *rt)
+{
+    struct list_head *el;
+
+    list_for_each(el, &rt->gc_obj_list) {
+        JSObject *p = (JSObject *)list_entry(el, JSGCObjectHeader, link);
+        if (JS_GC_TYPE(p) == JS_GC_OBJ_TYPE_JS_OBJECT) {
+            size_t used = p->shape->prop_count * sizeof(JSProperty);
+            memset((char *)p->prop + used, 0xa5, js_malloc_usable_size_rt(rt, p->prop) - used);
+        }
+    }
+}
+
+/* Lists the memory that holds what code can change: variables, properties, items, entries and the
+   places of iterators. Counts of references, shapes and the interpreter's tables are left out. */
+void JS_ListState(JSContext *ctx, StateListener *note, void *listener)
+{
+    JSRuntime *rt = ctx->rt;
+    struct list_head *el;
+
+    /* all that is sealed is in one ring, with the context */
+    list_for_each(el, &ctx->header.link) {
+        JSGCObjectHeader *it = list_entry(el, JSGCObjectHeader, link);
+        if (JS_GC_TYPE(it) == JS_GC_OBJ_TYPE_JS_OBJECT)
+            list_object_state(rt, (JSObject *)it, note, listener);
+        else if (JS_GC_TYPE(it) == JS_GC_OBJ_TYPE_VAR_REF)
+            note(listener, ((JSVarRef *)it)->pvalue, sizeof(JSValue));
+    }
 }

@@ -9,7 +9,7 @@ use serde_json::{Map, Value as Json};
 use crate::timers::EarlyTimes;
 
 /// A run may hold up its worker's renewals, and two seconds of that would cost it its leases.
-const CPU_MS_CEILING: usize = 500;
+pub(crate) const CPU_MS_CEILING: usize = 500;
 pub(crate) const MEMORY_BYTES_CEILING: usize = 128 << 20;
 /// A URL is parsed outside the call's memory, and without a pause, so it needs a bound of its own.
 pub(crate) const URL_BYTES_MAX: usize = 256 << 10;

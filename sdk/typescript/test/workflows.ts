@@ -1,6 +1,6 @@
 // The deployment that both SDKs are tested against.
 
-import { abort, query, workflow, type Transaction } from "leaseflow";
+import { abort, allowAtLoad, query, workflow, type Transaction } from "leaseflow";
 
 export const notAWorkflow = 7;
 
@@ -31,6 +31,7 @@ export const decline = workflow({
 });
 
 let hasRun = false;
+allowAtLoad("workflows.ts");
 
 export const observe = workflow({
   run(tx) {

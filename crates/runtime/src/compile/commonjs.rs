@@ -17,7 +17,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::Value as Json;
 
-use super::ids;
+use super::allowances;
+use super::searches::LACKING;
 use super::unit::{Format, Unit, Units, by_name};
 use super::usage::EVERY_NAME;
 use crate::bundle::{BUILT_IN_MODULE, COMMONJS_BODY, Module, PACKAGES, owner_of};
@@ -44,16 +45,28 @@ const MIRROR: &str = "function __mirror(object, all, names, read) {
 /// The name and the specifier of the module that answers a `require` of a computed name.
 const MISSES: &str = "leaseflow:require";
 
-/// Node may find the file of a computed name, and a `catch` would go on without it. So such a
-/// `require` ends the run. At load `abort` only throws, and the entry's last line fails instead.
+/// Node's modules that a file may use to find another. For a file with no search they only throw.
+const SEARCHERS: [&str; 6] = ["fs", "module", "os", "path", "process", "url"];
+
+/// Node may find the file of a computed name, and a `catch` would go on without it. So each step of
+/// such a search ends the run. At load `abort` only throws, and the entry's last line fails instead.
 fn misses() -> Module {
     let of_node = Json::from(nodejs_built_in_modules::BUILTINS);
+    let searchers = Json::from(&SEARCHERS[..]);
     let code = format!(
         r#"import {{ abort }} from "{BUILT_IN_MODULE}";
 var missed;
-export function miss(name, owner) {{
-  if (typeof name !== "string" || name.startsWith("node:") || {of_node}.includes(name)) return;
-  const why = `${{owner}} requires "${{name}}" by a computed name, so that is not in the deployment; import it by name. Or, if doing without it is harmless, import allowAtLoad from "leaseflow" and call allowAtLoad("${{owner}}")`;
+export function miss(name, owner, hasSearch) {{
+  if (typeof name !== "string") return;
+  if (hasSearch && {searchers}.includes(name.replace("node:", "").split("/")[0])) lack(`"${{name}}"`, owner);
+  if (name.startsWith("node:") || {of_node}.includes(name)) return;
+  end(`requires "${{name}}" by a computed name`, owner);
+}}
+export function lack(what, owner) {{
+  end(`looks for a file with ${{what}}`, owner);
+}}
+function end(what, owner) {{
+  const why = `${{owner}} ${{what}}, so that is not in the deployment; import it by name. Or, if doing without it is harmless, import allowAtLoad from "leaseflow" and call allowAtLoad("${{owner}}")`;
   try {{ abort("exception", why); }} catch {{ missed ??= why; }}
   throw new Error(why);
 }}
@@ -69,7 +82,7 @@ pub(super) fn link(units: &[Unit]) -> Vec<Module> {
     let by_name = by_name(units);
     let mut facades = Vec::new();
     let copied = copied_names(units, &by_name);
-    let allowed = ids::allowed(units);
+    let allowed = allowances::allowed(units);
     let link_one = |unit: &Unit| {
         if unit.format == Format::CommonJs {
             let mut module = wrap(unit, &by_name, allowed.contains(owner_of(&unit.module.name)));
@@ -177,11 +190,15 @@ export function __import() {{
     )
 }
 
+fn is_of_node(name: &str) -> bool {
+    name.starts_with("node:") || nodejs_built_in_modules::BUILTINS.contains(&name)
+}
+
 /// With `may_do_without`, every `require` of what is not in the deployment only throws.
 fn wrap(unit: &Unit, by_name: &Units<'_>, may_do_without: bool) -> Module {
     let mut module = unit.module.clone();
     let (mut imports, mut cases) = (String::new(), String::new());
-    let mut seen = BTreeSet::new();
+    let (mut seen, mut found) = (BTreeSet::new(), Vec::new());
     let specifiers = unit.usage.specifiers.iter().map(|it| &it.0).filter(|it| seen.insert(*it));
     for (number, specifier) in specifiers.enumerate() {
         let exports = match module.imports.get(specifier).map(|it| by_name[it.as_str()].format) {
@@ -192,20 +209,28 @@ fn wrap(unit: &Unit, by_name: &Units<'_>, may_do_without: bool) -> Module {
                 format!("__marked{number} ??= __mark(__{number})")
             }
             None if specifier == BUILT_IN_MODULE => format!("__{number}"),
-            // It was looked for, and Node would throw too, unless it is one of Node's own.
+            None if is_of_node(specifier) => continue,
+            // It was looked for, and Node would throw too.
             None => {
                 cases += &format!("case {}: break;", Json::from(specifier.as_str()));
                 continue;
             }
         };
         let specifier = Json::from(specifier.as_str());
+        found.push(specifier.clone());
         imports += &format!("import * as __{number} from {specifier};");
         cases += &format!("case {specifier}: return {exports};");
     }
+    let (owner, found) = (Json::from(owner_of(&module.name)), Json::from(found));
+    let mut lacking = "throw new ReferenceError(`${what} is not defined`);".to_owned();
     if !may_do_without {
         module.imports.insert(MISSES.to_owned(), MISSES.to_owned());
-        imports += &format!("import {{ miss as __miss }} from '{MISSES}';");
-        cases += &format!("default: __miss(name, {});", Json::from(owner_of(&module.name)));
+        imports += &format!("import {{ miss as __miss, lack as __lack }} from '{MISSES}';");
+        cases += &format!("default: __miss(name, {owner}, {});", unit.has_search);
+        lacking = format!("__lack(what, {owner});");
+    }
+    if unit.has_search {
+        imports += &format!("function {LACKING}(what) {{ {lacking} }}");
     }
     if cases.contains("__mark(") {
         // As in Node, so that code which was compiled from `import` finds the default export.
@@ -224,7 +249,8 @@ function __require(name) {{
 }}
 export function __load() {{
   if (!__module) try {{
-    __module = {{ exports: {{}} }};
+    __module = Object.defineProperty({{ exports: {{}} }}, 'require', {{ value: __require, writable: true }});
+    __require.resolve = (name) => {found}.includes(name) ? name : __require(name);
     {COMMONJS_BODY}.call(__module.exports, __module, __module.exports, __require);
   }} catch (error) {{ __module = null; throw error; }}
   return __module.exports;

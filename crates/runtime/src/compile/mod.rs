@@ -4,15 +4,14 @@
 //! and `export` means exactly what the language says. Types are removed, not checked.
 
 mod adapt;
+mod allowances;
 mod classes;
 mod commonjs;
 mod constants;
-mod counters;
 mod defaults;
 mod effects;
 mod enums;
 mod flaw;
-mod ids;
 mod imports;
 mod inlining;
 mod live;
@@ -22,6 +21,7 @@ mod order;
 mod reexports;
 mod requires;
 mod resolve;
+mod searches;
 mod settings;
 mod transpile;
 mod typescript;
@@ -77,7 +77,7 @@ pub fn compile(entry: &Path) -> Result<Bundle, CompileError> {
         added.map_err(|flaw| flaw.in_file(&sources[stand_in.importer], &sources))?;
     }
     let misplaced = order::misplaced(&units, &dropped).map(|(place, why)| (place, why.to_owned()));
-    if let Some(found) = misplaced.or_else(|| ids::repeating(&units)) {
+    if let Some(found) = misplaced {
         return refusal(found);
     }
     let bundle = Bundle { modules: commonjs::link(&units), sources }.marked_as_new();
@@ -122,7 +122,8 @@ fn add_stand_in(stand_in: &StandIn, units: &mut Vec<Unit>) -> Result<(), Flaw> {
     }
     let imports = usage.wanted.keys().map(|it| (it.clone(), file.clone())).collect();
     let module = Module { name, code, imports, origins: Vec::new() };
-    units.push(Unit { module, format, usage, loading: <_>::default(), ids: <_>::default() });
+    let (loading, allowances) = Default::default();
+    units.push(Unit { module, format, usage, loading, allowances, has_search: false });
     Ok(())
 }
 
@@ -172,7 +173,8 @@ fn compile_file(
     if let Some(doubt) = doubt.filter(|it| !it.extremes.into_iter().all(agrees)) {
         return Err(unclear(doubt.why));
     }
-    let transpile::Output { mut code, origins, format, usage, mut loading, ids } = output;
+    let transpile::Output { mut code, origins, format, usage, mut loading, allowances, has_search } =
+        output;
     // What a package does as it loads is taken to be its own affair.
     if is_in_package(file) {
         loading.effects = <_>::default();
@@ -219,7 +221,7 @@ fn compile_file(
         }
     }
     let module = Module { name, code, imports, origins };
-    Ok(Unit { module, format, usage, loading, ids })
+    Ok(Unit { module, format, usage, loading, allowances, has_search })
 }
 
 fn is_in_package(file: &Path) -> bool {

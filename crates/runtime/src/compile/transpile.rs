@@ -16,15 +16,16 @@ use oxc::transformer::{Module, Transformer};
 use oxc::transformer_plugins::{ReplaceGlobalDefines, ReplaceGlobalDefinesConfig};
 
 use super::adapt::{Adapted, adapt};
+use super::allowances::Allowances;
 use super::constants::Uses;
 use super::effects::Effects;
 use super::flaw::Flaw;
-use super::ids::Ids;
 use super::imports::Needs;
 use super::inlining::Enums;
 use super::namespaces::Exports;
 use super::reexports::Assignments;
 use super::requires::Requires;
+use super::searches;
 use super::settings::{Fields, Settings};
 use super::unit::{Format, Loading};
 use super::usage::Usage;
@@ -51,7 +52,8 @@ pub(super) struct Output {
     pub format: Format,
     pub usage: Usage,
     pub loading: Loading,
-    pub ids: Ids,
+    pub allowances: Allowances,
+    pub has_search: bool,
 }
 
 /// What each specifier in a file means.
@@ -130,8 +132,27 @@ fn json_module(text: &str) -> Result<Output, Flaw> {
         format: Format::Json,
         usage: Usage::default(),
         loading: Loading::default(),
-        ids: Ids::default(),
+        allowances: Allowances::default(),
+        has_search: false,
     })
+}
+
+fn transform_options(
+    program: &mut Program<'_>,
+    language: SourceType,
+    settings: Settings,
+    format: Format,
+) -> oxc::transformer::TransformOptions {
+    let mut options = settings.transform_options();
+    if language.is_javascript() && settings.fields == Fields::Assigned {
+        // oxc moves fields only as it removes types.
+        program.source_type = program.source_type.with_typescript(true);
+        options.typescript.only_remove_type_imports = true;
+    }
+    if format == Format::Module {
+        options.env.module = Module::Esm;
+    }
+    options
 }
 
 fn script_module(
@@ -165,18 +186,10 @@ fn script_module(
     if settings.keeps_loads {
         imports::keep_loads(&allocator, &mut program);
     }
-    let mut options = settings.transform_options();
     if settings.keeps_imports {
         imports::keep_reexports(&mut program);
     }
-    if language.is_javascript() && settings.fields == Fields::Assigned {
-        // oxc moves fields only as it removes types.
-        program.source_type = program.source_type.with_typescript(true);
-        options.typescript.only_remove_type_imports = true;
-    }
-    if format == Format::Module {
-        options.env.module = Module::Esm;
-    }
+    let options = transform_options(&mut program, language, settings, format);
     let transformer = Transformer::new(&allocator, file, &options);
     let transformed = transformer.build_with_scoping(scoping, &mut program);
     check(text, &transformed.diagnostics)?;
@@ -184,7 +197,7 @@ fn script_module(
     classes::assign_after_super(&mut program);
     // The transformer leaves identifiers that its own scoping does not know.
     let scoping = SemanticBuilder::new().build(&program).semantic.into_scoping();
-    let (exports, ids) = (Exports::of(&program, &scoping), Ids::of(&program, &scoping, file));
+    let (exports, allowances) = (Exports::of(&program, &scoping), Allowances::of(&program));
     let Needs { names: mut droppable, wholes } = Needs::of(&program, &scoping);
     droppable.retain(|_, names| {
         let is_preserved = settings.preserves_enums && names.iter().any(|it| enums.passes_on(it));
@@ -208,13 +221,17 @@ fn script_module(
         effects,
     };
     let defines = ReplaceGlobalDefinesConfig::new(&DEFINES).expect("they are well formed");
-    let _ = ReplaceGlobalDefines::new(&allocator, defines).build(scoping, &mut program);
+    let scoping =
+        ReplaceGlobalDefines::new(&allocator, defines).build(scoping, &mut program).scoping;
+    let has_search =
+        format == Format::CommonJs && searches::respell(&allocator, &mut program, &scoping);
     enums::mend(&allocator, &mut program);
     let adapted = respell(&allocator, &mut program, settings, imported, &wholes);
 
     let (code, origins) = print(file, &program);
     let usage = Usage::of(&program, format == Format::CommonJs);
-    Ok(Output { code: adapted.finish(code), origins, format, usage, loading, ids })
+    let code = adapted.finish(code);
+    Ok(Output { code, origins, format, usage, loading, allowances, has_search })
 }
 
 /// `wholes` are the specifiers whose namespace is used as a whole.

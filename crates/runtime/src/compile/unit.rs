@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::allowances::Allowances;
 use super::commonjs::NAMESPACE_SUFFIX;
 use super::effects::Effects;
-use super::ids::Ids;
 use super::inlining::Enums;
 use super::namespaces::Exports;
 use super::reexports::Assignments;
@@ -25,7 +25,9 @@ pub(super) struct Unit {
     pub format: Format,
     pub usage: Usage,
     pub loading: Loading,
-    pub ids: Ids,
+    pub allowances: Allowances,
+    /// It is CommonJS, and may search for other files as it runs.
+    pub has_search: bool,
 }
 
 impl Unit {

@@ -24,6 +24,9 @@ const ROLLBACKS_PER_COOLING: u32 = 4096;
 const SCRATCH_KEPT_BYTES: usize = 4 << 20;
 /// Room for a call's input. The densest 1 MiB of JSON, nested arrays, grows about 70 times.
 const INPUT_BYTES_MAX: usize = 96 << 20;
+/// Between two rollbacks.
+pub(super) const CALLS_MAX: usize = 2;
+const WORD_BYTES: usize = size_of::<u64>();
 
 pub(super) struct Heap {
     mapping: Mapping,
@@ -33,6 +36,8 @@ pub(super) struct Heap {
     halt: fn() -> !,
     /// What the start of the heap is rolled back to. Whole pages.
     snapshot: Vec<u8>,
+    /// A bit for each word of the snapshot, which is set if the word is watched.
+    watched: Vec<u64>,
     /// Offsets of the hot pages. They are atomic because a signal handler adds to them.
     hot: Box<[AtomicUsize; HOT_PAGES_MAX]>,
     hot_count: AtomicUsize,
@@ -45,11 +50,14 @@ impl Heap {
         let page_bytes = page_bytes();
         let boot_bytes = boot_bytes.next_multiple_of(page_bytes);
         let heap = Self {
-            mapping: Mapping::new(page_bytes + boot_bytes + INPUT_BYTES_MAX + call_bytes)?,
+            mapping: Mapping::new(
+                page_bytes + boot_bytes + CALLS_MAX * (INPUT_BYTES_MAX + call_bytes),
+            )?,
             page_bytes,
             call_bytes,
             halt,
             snapshot: Vec::new(),
+            watched: Vec::new(),
             hot: Box::new([const { AtomicUsize::new(0) }; HOT_PAGES_MAX]),
             hot_count: AtomicUsize::new(0),
             rollbacks_since_cooling: 0,
@@ -101,6 +109,35 @@ impl Heap {
         // SAFETY: these bytes are mapped and readable, and no guest is running.
         self.snapshot = unsafe { std::slice::from_raw_parts(used.start as _, used.len()) }.to_vec();
         self.cool();
+    }
+
+    /// Has `has_changed` look at these addresses, which are to be in the snapshot.
+    pub(super) fn watch(&mut self, addresses: Range<usize>) {
+        let [start, end] = [addresses.start, addresses.end].map(|it| it - self.addresses().start);
+        let words = start / WORD_BYTES..end.div_ceil(WORD_BYTES);
+        self.watched.resize(self.watched.len().max(words.end.div_ceil(64)), 0);
+        words.for_each(|word| self.watched[word / 64] |= 1 << (word % 64));
+    }
+
+    /// Whether a watched word is not as in the snapshot. Only hot pages are looked at.
+    pub(super) fn has_changed(&self) -> bool {
+        match self.hot.get(..self.hot_count.load(Relaxed)) {
+            Some(hot) => hot.iter().any(|page| self.differs(page.load(Relaxed), self.page_bytes)),
+            None => self.differs(0, self.snapshot.len()),
+        }
+    }
+
+    fn differs(&self, offset: usize, bytes: usize) -> bool {
+        const GROUP_BYTES: usize = 64 * WORD_BYTES;
+        // SAFETY: the snapshot's pages are readable, and no guest is running.
+        let now: &[u8] =
+            unsafe { std::slice::from_raw_parts(self.addresses().start as _, self.snapshot.len()) };
+        let is_same = |at: usize, bytes: usize| now[at..][..bytes] == self.snapshot[at..][..bytes];
+        (offset..offset + bytes).step_by(GROUP_BYTES).any(|group| {
+            let bits = self.watched.get(group / GROUP_BYTES).copied().unwrap_or(0);
+            let differs = |it| bits >> it & 1 == 1 && !is_same(group + it * WORD_BYTES, WORD_BYTES);
+            bits != 0 && !is_same(group, GROUP_BYTES) && (0..64).any(differs)
+        })
     }
 
     /// Lets a write that faulted at `address` go ahead. For the signal handler.

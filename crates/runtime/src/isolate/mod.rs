@@ -22,7 +22,7 @@ mod running;
 mod signals;
 mod stack;
 
-use std::{cell::Cell, io, ptr};
+use std::{cell::Cell, io, ops::Range, ptr};
 
 use corosensei::{Coroutine, CoroutineResult, Yielder};
 
@@ -38,6 +38,7 @@ use crate::limits::{Limit, Limits, MEMORY_BYTES_CEILING};
 pub(crate) struct Isolate {
     heap: Heap,
     stack: Stack,
+    calls_since_rollback: usize,
 }
 
 impl Isolate {
@@ -50,6 +51,7 @@ impl Isolate {
                 || halt(Some(Limit::Memory)),
             )?,
             stack: Stack::new(limits.stack_bytes)?,
+            calls_since_rollback: 0,
         })
     }
 
@@ -68,12 +70,29 @@ impl Isolate {
         passed
     }
 
-    /// Runs the guest until it returns, halts or passes a limit, then undoes all that it did.
+    /// Runs the guest until it returns, halts or passes a limit. A rollback must follow, though
+    /// a guest that has returned may first be called once more.
     pub(crate) fn call(&mut self, cpu_ms: u32, guest: impl FnOnce()) -> Option<Limit> {
         signals::shield_for_good();
-        let passed = self.enter(cpu_ms, guest);
+        self.calls_since_rollback += 1;
+        assert!(self.calls_since_rollback <= heap::CALLS_MAX, "the heap has room for no more");
+        self.enter(cpu_ms, guest)
+    }
+
+    /// Undoes all that the guest has done since it booted.
+    pub(crate) fn roll_back(&mut self) {
         self.heap.roll_back();
-        passed
+        self.calls_since_rollback = 0;
+    }
+
+    /// Has [`has_changed`](Self::has_changed) look at this memory, which the guest took as it booted.
+    pub(crate) fn watch(&mut self, addresses: Range<usize>) {
+        self.heap.watch(addresses);
+    }
+
+    /// Whether the rollback would undo a change to memory that is watched.
+    pub(crate) fn has_changed(&self) -> bool {
+        self.heap.has_changed()
     }
 
     fn enter(&mut self, cpu_ms: u32, guest: impl FnOnce()) -> Option<Limit> {

@@ -120,6 +120,7 @@ pub(super) struct Progress {
     pub lines_logged: Cell<u32>,
     /// Whether it has read the clock or drawn a random number, as another copy might not.
     pub is_impure: Cell<bool>,
+    pub has_drawn: Cell<bool>,
     pub stream: Stream,
     pub collator: LatestCollator,
     blocks_converted: Cell<usize>,
@@ -216,6 +217,7 @@ impl Call<'_> {
     /// Notes that the call is given something that another request would not be.
     pub(super) fn note(&self, context: Context, impurity: Impurity) {
         self.progress.is_impure.set(true);
+        self.progress.has_drawn.update(|it| it || impurity == Impurity::Random);
         let Some(loading) = self.loading.filter(|it| it.note(self.limits, context, impurity))
         else {
             return;
@@ -250,6 +252,7 @@ impl Call<'_> {
         Report {
             passed,
             failure: self.progress.failure.get(),
+            has_drawn: self.progress.has_drawn.get(),
             step_start: self.progress.step_start.get(),
         }
     }
@@ -259,10 +262,16 @@ impl Call<'_> {
 pub(super) struct Report {
     pub passed: Option<Limit>,
     pub failure: Option<Failure>,
+    /// Whether it drew a random number.
+    pub has_drawn: bool,
     step_start: usize,
 }
 
 impl Report {
+    pub(super) fn is_success(&self) -> bool {
+        self.passed.is_none() && self.failure.is_none()
+    }
+
     /// What went wrong, if anything, then in which step and where.
     pub(super) fn explain(
         &self,

@@ -13,7 +13,7 @@ use rquickjs_sys as sys;
 use super::call::{Call, Failure, Program};
 use super::quickjs::{Context, Handle, Kind, Permanent, Thrown, quickjs};
 use super::{host, patched};
-use crate::bundle::{BUILT_IN_MODULE, Module};
+use crate::bundle::{BUILT_IN_MODULE, Module, owner_of};
 use crate::isolate::Allocator;
 use crate::limits::{Limit, Limits, MESSAGE_BYTES_MAX};
 
@@ -47,6 +47,10 @@ pub(super) struct Workflow {
     pub run: Permanent,
     pub limits: Limits,
     pub is_query: bool,
+    /// The package or file that has its `run`.
+    pub owner: String,
+    /// Its runs are not checked for counters.
+    pub may_count: bool,
 }
 
 impl Workflow {
@@ -140,6 +144,10 @@ fn register(call: &Call<'_>, list: &Handle, workflows: &RefCell<Workflows>) -> R
         let field = |index| row.item(index).map(Permanent::new);
         let (definition, keys, run) = (field(1)?, field(2)?, field(3)?);
         let is_query = row.item(5)?.kind() == Kind::Boolean(true);
+        call.copy_text(&row.item(6)?, MESSAGE_BYTES_MAX, Limit::Memory)?;
+        let file =
+            str::from_utf8(&call.buffers.borrow().text).ok().and_then(|it| call.bundle.module(it));
+        let owner = owner_of(&file.unwrap_or(&call.bundle.modules[0]).name);
         call.copy_text(&row.item(4)?, MESSAGE_BYTES_MAX, Limit::Memory)?;
         let changed = call.limits.with(&call.buffers.borrow().text);
         let limits = changed.map_err(|fault| call.buffers.borrow_mut().message = fault.into());
@@ -150,10 +158,11 @@ fn register(call: &Call<'_>, list: &Handle, workflows: &RefCell<Workflows>) -> R
             call.fail(Failure::Threw)
         };
         let name = String::from_utf8_lossy(&buffers.text).into_owned();
-        let number = index as usize;
-        workflows
-            .borrow_mut()
-            .insert(name, Workflow { number, definition, keys, run, limits, is_query });
+        let (number, owner, may_count) = (index as usize, owner.to_owned(), false);
+        workflows.borrow_mut().insert(
+            name,
+            Workflow { number, definition, keys, run, limits, is_query, owner, may_count },
+        );
     }
     Ok(())
 }

@@ -96,6 +96,10 @@ impl Loading {
         self.allowed.borrow_mut().extend(name.filter(is_known).map(String::from));
     }
 
+    pub(super) fn allows(&self, owner: &str) -> bool {
+        self.allowed.borrow().contains(owner)
+    }
+
     /// Says whether to make the trial of this number.
     pub(super) fn begin_trial(&self, number: u32) -> bool {
         self.trial.set(Some(number));

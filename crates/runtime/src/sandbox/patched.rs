@@ -1,6 +1,7 @@
 //! What our patches add to QuickJS's interface.
 
 use std::ffi::{c_int, c_void};
+use std::ops::Range;
 
 use rquickjs_sys::{JSContext, JSRuntime, JSValue, size_t};
 
@@ -9,6 +10,12 @@ use super::quickjs::{Context, Handle, Kind, Thrown};
 
 unsafe extern "C" {
     fn JS_SealRuntime(runtime: *mut JSRuntime);
+    fn JS_FillSpareRoom(runtime: *mut JSRuntime);
+    fn JS_ListState(
+        context: *mut JSContext,
+        note: unsafe extern "C" fn(*mut c_void, *const c_void, size_t),
+        listener: *mut c_void,
+    );
     fn JS_SetGarbageAllowed(
         runtime: *mut JSRuntime,
         allowed: unsafe extern "C" fn(*mut c_void) -> size_t,
@@ -22,7 +29,26 @@ unsafe extern "C" {
 /// Makes all that exists immortal.
 pub(super) fn seal(context: Context) {
     // SAFETY: the runtime is the running guest's, and is never freed.
-    unsafe { JS_SealRuntime(context.runtime()) };
+    unsafe {
+        JS_FillSpareRoom(context.runtime());
+        JS_SealRuntime(context.runtime());
+    }
+}
+
+/// Gives `listener` the addresses of all that user code can change in a sealed heap.
+pub(super) fn list_state<F: FnMut(Range<usize>)>(context: Context, mut listener: F) {
+    unsafe extern "C" fn note<F: FnMut(Range<usize>)>(
+        listener: *mut c_void,
+        start: *const c_void,
+        bytes: size_t,
+    ) {
+        if bytes > 0 {
+            // SAFETY: it is the listener below, which outlives the listing.
+            unsafe { (*listener.cast::<F>())(start as usize..start as usize + bytes as usize) };
+        }
+    }
+    // SAFETY: this only reads the heap, and no guest is running.
+    unsafe { JS_ListState(context.0, note::<F>, (&raw mut listener).cast()) };
 }
 
 /// From now on, each collection of cycles sets the next for before memory would run out.

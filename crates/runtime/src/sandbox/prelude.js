@@ -55,7 +55,8 @@ host.listWorkflows = (module) => {
     workflowsByName.set(name, definition);
     const { keys, run } = definition.args ? withSchema(definition) : definition;
     const isQuery = queries.has(definition);
-    return [name, definition, keys, run, JSON.stringify(definition.limits ?? {}), isQuery];
+    const limits = JSON.stringify(definition.limits ?? {});
+    return [name, definition, keys, run, limits, isQuery, String(definition.run.fileName)];
   });
   warmSchemas();
   endLeniency();

@@ -16,6 +16,7 @@ use super::sample::{Sample, Verdict};
 use super::tape::{Beyond, Tape};
 use super::tree::Tree;
 use crate::limits::{Limit, Limits};
+use crate::sandbox::has_counted;
 
 /// How one workflow has run in one sandbox. Only that sandbox writes them.
 #[derive(Default)]
@@ -122,7 +123,8 @@ impl Tracer {
         if ending == Ending::Stopped {
             return ending;
         }
-        if !is_kept || is_cut_short {
+        // A trace of a run that counted would commit it.
+        if !is_kept || is_cut_short || has_counted(&ending) {
             count(&self.counts[workflow].interpreted);
             return ending;
         }

@@ -202,14 +202,50 @@ fn a_package_that_would_be_doubled_changes_the_build_of_no_other() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_package_does_not_do_without_a_file_that_it_finds_by_other_means_of_node() {
-    let mut silent = vec![
+    let remedy = r#"allowAtLoad("it")"#;
+    for call in [
         "require(__dirname + '/rates')",
         "require(require('path').join(__dirname, 'rates'))",
+        "require(require('node:path').posix.join('..', 'it', 'rates'))",
         "require(require.resolve('./rat' + 'es'))",
+        "require(require.resolve('./rates'))",
         "module.require('./rat' + 'es')",
-    ];
-    silent.retain(|call| with_package(&trying(call), "") == Ok(committed("0")));
-    assert!(silent.is_empty(), "known issue: {silent:#?}");
+        "require.main.require('rates')",
+        "module.parent.require('rates')",
+        "require(process.cwd() + '/rates')",
+        "require('module').createRequire(__filename)('./rates')",
+        "require('fs').readFileSync(`${__dirname}/rates.js`)",
+        "(({ __dirname: folder }) => require(folder + '/rates'))({ __dirname })",
+        "((path) => require(path.join('..', 'it', 'rates')))(require('path'))",
+        "(({ resolve }) => resolve('./rates'))(require)",
+    ] {
+        let ending = with_package(&trying(call), "").unwrap();
+        assert!(aborted_saying(&ending, "exception", remedy), "{call}: {ending:?}");
+        let at_load = with_package(&trying(call), "it.find()").expect_err(call);
+        assert!(at_load.contains(remedy), "{call}: {at_load}");
+        let allowed = with_package(&trying(call), &format!("it.find(); {remedy}"));
+        assert_eq!(allowed, Ok(committed("0")), "{call}");
+    }
+}
+
+#[test]
+fn a_package_may_ask_whether_it_is_in_node() {
+    for call in [
+        "typeof __dirname === 'undefined' ? 0 : require(__dirname + '/rates')",
+        "require.main === module ? 1 : 0",
+        "module.require && module.require('util').types",
+        "require('path').sep",
+        "((__dirname) => __dirname)(0)",
+        "process.versions.node",
+    ] {
+        assert_eq!(with_package(&trying(call), "it.find()"), Ok(committed("0")), "{call}");
+    }
+}
+
+#[test]
+fn a_file_that_a_package_names_to_module_require_is_deployed() {
+    let ending = with_package(&trying("module.require('./rates').rates.fee"), "");
+    assert_eq!(ending, with_package(&trying("require('./rates').rates.fee"), ""));
+    assert_ne!(ending, Ok(committed("0")));
 }

@@ -1,57 +1,56 @@
-//! Ids that are meant to be unique, and would repeat, fail the deploy. So does any counter of
-//! the project's own that outlives its function.
+//! A run whose effects come from a counter in its module is aborted, and no other.
 
-use leaseflow_protocol::workflow::Runner;
+use leaseflow_protocol::Value;
+use leaseflow_protocol::request::Outcome;
+use leaseflow_protocol::workflow::{Deadline, Ending, Invocation, Runner, Schedule, Scheduled};
+use leaseflow_protocol::workflow::{SortedCall, Stop, Transaction};
+use leaseflow_runtime::{Limits, Sandbox, Tracing};
 
 use crate::support::*;
 
-#[test]
-fn a_generator_of_the_time_and_a_counter_is_refused_unless_that_is_allowed() {
-    let compile = |body: &str, allowance: &str| {
-        let main = format!("import {{ allowAtLoad }} from 'leaseflow'; import 'ids'; {allowance}");
-        let ids = format!("let n, last, from;\nexport function next(given) {{ {body} }}");
-        compile_files(&[("main.ts", &main), ("node_modules/ids/index.js", &ids)])
-    };
-    for body in [
-        "const t = Date.now(); n = t === last ? n + 1 & 4095 : 0; last = t; return BigInt(t) << 22n | BigInt(n)",
-        "const i = this[n]; this[n] = i + 1n; return given.timestamp - from << 22n | i",
-        "n += 1n; return BigInt(Date.now()) << 22n | n",
-        "let i = 0n; return () => BigInt(Date.now()) << 22n | i++",
-        "return given.map(() => BigInt(Date.now()) << 22n | from.n++)",
-    ] {
-        let (error, remedy) =
-            (compile(body, "").expect_err(body).to_string(), "allowAtLoad(\"ids\")");
-        assert!(error.contains("ids/index.js:2") && error.ends_with(remedy), "{error}");
-        compile(body, remedy).expect(body);
-    }
-    for body in [
-        "let i = given.get('n'); i++; return BigInt(Date.now()) << 22n | i",
-        "n ??= given.get('n'); given.put('n', ++n); return BigInt(Date.now()) << 22n | n",
-        "const s = given.get('s'); s.n++; given.put('s', s); return BigInt(Date.now()) << 22n | s.n",
-        "n ??= Math.random(); return BigInt(Date.now()) << 22n | n++",
-        "const t = Date.now() / 6e4 | 0; if (this.t !== t) { this.t = t; this.n = 0 } this.n++",
-        "this.tries++; return this.timeout << this.tries | 0",
-        "n++; return given.time << 22n | given.sequence",
-        "let i = 0n; return given.map((it) => it.time << 22n | i++)",
-    ] {
-        compile(body, "").expect(body);
+/// Has a few keys, takes events, and has collections that stay empty.
+struct Shop(Keys);
+
+impl Default for Shop {
+    fn default() -> Self {
+        let keys = [("w", r#"{"cents":1,"n":1}"#), ("stock", "5")];
+        Self(Keys(keys.map(|(key, value)| (key.to_owned(), value.into())).into()))
     }
 }
 
-#[test]
-fn a_key_that_is_only_a_unique_id_of_lodash_is_refused() {
-    for (body, is_refused) in [
-        ("tx.put(uniqueId('receipt:'), a)", true),
-        ("const id = _.uniqueId(); tx.put(`receipt:${id}`, a)", true),
-        ("const key = 'receipt:' + uniqueId(); tx.put(key, a)", true),
-        ("tx.put(`order:${a}:${uniqueId()}`, a)", false),
-        ("tx.put(uniqueId(tx.id), uniqueId())", false),
-    ] {
-        let main = format!("{IMPORT} import _, {{ uniqueId }} from 'lodash'; {}", main_with(body));
-        let compiled = compile_files(&[("main.ts", &main), ("node_modules/lodash/index.js", "")]);
-        let says_so = compiled.err().map(|it| it.to_string().contains("comes from a counter"));
-        assert_eq!(says_so, is_refused.then_some(true), "{body}");
+impl Transaction for Shop {
+    fn get(&mut self, key: &str) -> Result<Option<Value>, Stop> {
+        self.0.get(key)
     }
+
+    fn set(&mut self, key: &str, value: Option<Value>) -> Result<(), Stop> {
+        self.0.set(key, value)
+    }
+
+    fn set_expiring(&mut self, key: &str, value: Value, at: Deadline) -> Result<(), Stop> {
+        self.0.set_expiring(key, value, at)
+    }
+
+    fn sorted(&mut self, _: &str, call: SortedCall) -> Result<Option<Value>, Stop> {
+        Ok(matches!(call, SortedCall::Range(_)).then(|| r#"{"entries":[]}"#.into()))
+    }
+
+    fn emit(&mut self, _: &str, _: Value) -> Result<(), Stop> {
+        Ok(())
+    }
+
+    fn schedule(&mut self, timer: Schedule<'_>) -> Result<Scheduled, Stop> {
+        self.0.schedule(timer)
+    }
+}
+
+fn shop(sandbox: &mut Sandbox, arguments: &str, seed: u64) -> Ending {
+    sandbox.run(Invocation { seed, ..invocation("main", arguments) }, &mut Shop::default())
+}
+
+fn is_counter(ending: &Ending, file: &str) -> bool {
+    aborted_saying(ending, "exception", "counts in a variable")
+        && aborted_saying(ending, "exception", &format!("allowAtLoad({file:?})"))
 }
 
 /// How many keys three runs leave. Each must commit.
@@ -88,114 +87,128 @@ fn cases(lines: &str) -> impl Iterator<Item = (&str, &str)> {
 }
 
 #[test]
-fn a_counter_that_outlives_its_function_fails_the_deploy() {
+fn a_run_that_takes_an_id_from_a_counter_of_its_module_is_aborted() {
     let mut missed = Vec::new();
     for (top_level, id) in cases(include_str!("counters/lasting.txt")) {
         let body = format!("tx.put(`receipt:${{{id}}}`, a)");
-        let main = format!("{IMPORT} {top_level}; {}", main_with(&body));
-        let error = compile_files(&[("main.ts", &main)]).err().map(|it| it.to_string());
-        let says_so =
-            |it: String| it.contains("main.ts:1") && it.ends_with(r#"allowAtLoad("main.ts")"#);
-        missed.extend((!error.is_some_and(says_so)).then_some((top_level, id)));
+        let ending = shop(&mut load(&format!("{top_level}; {}", main_with(&body))), "7", 0);
+        missed.extend((!is_counter(&ending, "main.ts")).then_some((top_level, id, ending)));
         assert_eq!(keys_after_runs(&format!("{ALLOWANCE} {top_level}"), &body), 1, "{top_level}");
     }
     assert!(missed.is_empty(), "{missed:#?}");
 }
 
 #[test]
-fn a_cache_or_a_count_within_a_run_is_deployed() {
-    let refused = Vec::from_iter(cases(include_str!("counters/passing.txt")).filter_map(
-        |(top_level, body)| {
-            let error = compile_files(&[(
-                "main.ts",
-                &format!("{IMPORT} {top_level}; {}", main_with(body)),
-            )])
-            .err()?;
-            Some((top_level, body, error.to_string()))
-        },
-    ));
-    assert!(refused.is_empty(), "{refused:#?}");
-}
-
-#[test]
-fn a_counter_is_followed_across_files_and_spared_in_a_package() {
-    let factory = "() => { let n = 0; return () => ++n }";
-    for (name, text, top_level) in [
-        (
-            "ids.ts",
-            "export class Ids { n = 0; next() { return ++this.n } }",
-            "import { Ids as Mine } from 'ids'; const ids = new Mine()",
-        ),
-        (
-            "ids.ts",
-            "export default class { n = 0; next() { return ++this.n } }",
-            "import Mine from 'ids'; const ids = new Mine()",
-        ),
-        (
-            "ids.ts",
-            &format!("export const make = {factory}"),
-            "import * as all from 'ids'; const next = all.make()",
-        ),
-        (
-            "ids.ts",
-            &format!("const own = {factory}; export {{ own as make }}"),
-            "import { make } from 'ids'; const next = make()",
-        ),
-        (
-            "ids.ts",
-            "export const bump = (it) => ++it.n",
-            "import { bump as next } from 'ids'; const state = { n: 0 }, id = () => next(state)",
-        ),
-        (
-            "ids.js",
-            &format!("module.exports = {factory}"),
-            "import make from 'ids'; const next = make()",
-        ),
-        ("ids.js", "exports.n = 0; exports.next = () => ++exports.n", "import 'ids'"),
+fn a_counter_is_found_in_any_effect_and_beside_anything() {
+    for body in [
+        "return ++n",
+        "tx.put('invoice', { lines: [{ number: ++n }] })",
+        "tx.put('all', { ...tx.get('all'), [++n]: a })",
+        "tx.put('all', [...tx.get('all') ?? [], ++n])",
+        "tx.put(crypto.randomUUID(), { number: ++n, token: Math.random() })",
+        "tx.put(`receipt:${++n}`, crypto.randomUUID())",
+        "tx.put('lock', 1, { ttlMs: ++n })",
+        "tx.delete(`hold:${++n}`)",
+        "tx.add(`fees:${++n}`, 1)",
+        "tx.emit('receipts', { id: ++n })",
+        "tx.schedule('main', a, { afterMs: 1, id: `timer-${++n}` })",
+        "tx.sorted('ledger').put([tx.now, ++n], a)",
+        "tx.put('number', ++n); tx.put('count', (tx.get('count') ?? 0) + 1)",
+        "if (tx.get('paid')) abort('paid'); tx.put('paid', 1); tx.put(`receipt:${++n}`, a)",
+        "if (tx.get('paid')) return 'again'; tx.put('paid', 1); tx.put(`receipt:${++n}`, a)",
+        "if (tx.take('stock', 5) < 5) abort('no_funds'); tx.put(`receipt:${++n}`, a)",
+        "if (tx.get(`receipt:${++n}`)) abort('taken'); tx.put(`receipt:${n}`, a)",
     ] {
-        let own = top_level.replace("'ids'", "'./ids'");
-        let error = compile_files(&[("main.ts", &own), (name, text)]).expect_err(text).to_string();
-        assert!(error.ends_with(&format!("allowAtLoad({name:?})")), "{error}");
-        let package = format!("node_modules/ids/{}", name.replace("ids", "index"));
-        compile_files(&[("main.ts", top_level), (&package, text)]).expect(text);
+        let ending = shop(&mut load(&format!("let n = 0; {}", main_with(body))), "7", 0);
+        assert!(is_counter(&ending, "main.ts"), "{body}: {ending:?}");
     }
 }
 
-fn is_deployed(top_level: &str, body: &str) -> bool {
-    compile_files(&[("main.ts", &format!("{IMPORT} {top_level}; {}", main_with(body)))]).is_ok()
+#[test]
+fn a_counter_that_remembers_each_requests_number_is_found() {
+    for body in [
+        "if (!known.has(a.order)) known.set(a.order, known.size + 1); return known.get(a.order)",
+        "if (known.has(a.order)) abort('again'); known.set(a.order, 1); tx.put(`r:${++n}`, a)",
+        "if (!tx.get(a.wallet)) abort('unknown'); tx.put(`r:${known[a.order] ??= ++n}`, a)",
+    ] {
+        let mut sandbox = load(&format!("let n = 0, known = new Map(); {}", main_with(body)));
+        for arguments in [r#"{"wallet":"w","order":"o-9"}"#, r#"{"wallet":"w","order":9}"#] {
+            let ending = shop(&mut sandbox, arguments, 0);
+            assert!(is_counter(&ending, "main.ts"), "{body}: {ending:?}");
+        }
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn a_counter_in_a_list_or_behind_a_lazy_getter_fails_the_deploy() {
-    let top_level = "let used = [0];
-        const lazy = (make) => { let it; return () => it ??= make() }, state = lazy(() => ({ n: 0 }))";
-    let mut missed = vec![
-        "const n = used.at(-1) + 1; used.push(n); return n",
-        "const n = Math.max(...used) + 1; used.push(n); return n",
-        "used = [...used, 1]; return used.length",
-        "return ++state().n",
-    ];
-    missed.retain(|body| is_deployed(top_level, body));
-    assert!(missed.is_empty(), "known issue: {missed:#?}");
+fn a_cache_or_a_count_within_a_run_commits_as_if_nothing_had_checked_it() {
+    let mut wrong = Vec::new();
+    for (top_level, body) in cases(include_str!("counters/passing.txt")) {
+        let source = format!("{top_level}; {}", main_with(body));
+        let mut sandboxes = [load(&source), load_counting(&source)];
+        let takes_list = body.contains("a.forEach") || body.contains("sum(a)");
+        let arguments = if takes_list || body.contains("a.n++") { "[7]" } else { "7" };
+        for seed in 0..100 {
+            let [checked, unchecked] = sandboxes.each_mut().map(|sandbox| {
+                let mut shop = Shop::default();
+                let invocation = Invocation { seed, ..invocation("main", arguments) };
+                (sandbox.run(invocation, &mut shop), shop.0.0)
+            });
+            let commits = matches!(checked.0, Ending::Finished(Outcome::Committed { .. }));
+            if !commits || checked != unchecked {
+                wrong.push((top_level, body, checked.0));
+                break;
+            }
+        }
+    }
+    assert!(wrong.is_empty(), "{wrong:#?}");
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn what_a_lasting_service_makes_or_reads_for_one_run_is_no_counter() {
-    let mut refused = vec![
-        (
-            "class Ledger { total = 0; add(n) { this.total += n } }
-            class Service { pay(n) { const it = new Ledger(); it.add(n); return it.total } }
-            const service = new Service()",
-            "return service.pay(1)",
-        ),
-        ("const T = { a: 1, b: 2 }", "const all = Object.values(T); return all.pop()"),
-        (
-            "const wallet = { get: (t) => t.get('k') }, pay = (t) => { wallet.get(t).cents += 5 }",
-            "pay(tx)",
-        ),
-    ];
-    refused.retain(|(top_level, body)| !is_deployed(top_level, body));
-    assert!(refused.is_empty(), "known issue: {refused:#?}");
+fn a_counter_is_found_in_any_file_and_allowed_where_run_is() {
+    for (name, text) in [
+        ("ids.ts", "class Ids { n = 0 } const ids = new Ids(); export default () => ++ids.n"),
+        ("ids.js", "module.exports = () => ++module.exports.n; module.exports.n = 0"),
+        ("node_modules/ids/index.js", "var n = 0; module.exports = (prefix) => prefix + ++n"),
+    ] {
+        let from = if name.contains('/') { "ids" } else { "./ids" };
+        let pay =
+            format!("{IMPORT} import id from '{from}'; {}", main_with("tx.put(`${id('r')}`, a)"));
+        let ending = |allowed: &str| {
+            let main = format!(
+                "import {{ allowAtLoad }} from 'leaseflow'; allowAtLoad('{allowed}'); export * from './pay'"
+            );
+            let bundle = compile_files(&[("main.ts", &main), ("pay.ts", &pay), (name, text)]);
+            shop(&mut Sandbox::load(&bundle.unwrap(), Limits::default()).unwrap(), "7", 0)
+        };
+        assert!(is_counter(&ending("main.ts"), "pay.ts"), "{text}");
+        assert_eq!(ending("pay.ts"), committed("null"), "{text}");
+    }
+}
+
+#[test]
+fn no_trace_commits_a_run_that_counts() {
+    let main = main_with("tx.put(a ? 'receipt:' + ++n : 'plain', 1)");
+    let mut sandboxes = [load(&format!("let n = 0; {main}"))];
+    let tracing = Tracing { learns_in_background: false, ..Tracing::default() };
+    let traces = Sandbox::trace(&mut sandboxes, tracing).unwrap();
+    for _ in 0..20 {
+        assert_eq!(shop(&mut sandboxes[0], "false", 0), committed("null"));
+        assert!(is_counter(&shop(&mut sandboxes[0], "true", 0), "main.ts"));
+    }
+    let stats = &traces.stats()[0];
+    assert_eq!((stats.traced, stats.differences), (19, 0));
+}
+
+#[test]
+fn a_rehearsal_shows_nothing_and_one_that_never_ends_is_given_up() {
+    let main = main_with("console.log('once'); if (isWarm) for (;;); isWarm = true; return 1");
+    let (sender, lines) = std::sync::mpsc::channel();
+    let console = Box::new(move |line: &str| sender.send(line.to_owned()).unwrap());
+    let bundle = bundle(&format!("let isWarm; {main}"));
+    let mut sandbox =
+        Sandbox::load_with_console(&bundle, Limits::default(), Some(console)).unwrap();
+    for _ in 0..2 {
+        assert_eq!(run(&mut sandbox, "main"), committed("1"));
+    }
+    assert_eq!(Vec::from_iter(lines.try_iter()), ["once", "once"]);
 }

@@ -62,10 +62,29 @@ fn an_instance_is_not_written_without_the_fields_that_it_keeps_in_a_weak_map() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_callback_may_spread_a_surplus_string_into_tx() {
-    let ending = run_body("'ab'.replace(/.(.)/g, (...all) => tx.get(...all))");
-    assert_eq!(ending, committed("null"), "known issue");
+    for body in [
+        "'ab'.replace(/.(.)/g, (...all) => tx.get(...all))",
+        "'ab'.replace(/.(.)/g, (key, ...rest) => { tx.delete(key, ...rest) })",
+        "'ab'.replace(/.(.)/g, function () { return tx.get(...arguments) })",
+        "new Set(['a']).forEach((...all) => tx.delete(...all))",
+    ] {
+        assert_eq!(run_body(body), committed("null"), "{body}");
+    }
+    for slip in [
+        "drop('a', 'b', 3, 'c')",
+        "drop.call(null, 'a', 'b')",
+        "drop.apply(null, ['a', 'b'])",
+        "Reflect.apply(drop, null, ['a', 'b'])",
+        "[['a', 'b']].forEach((keys) => tx.delete(...keys))",
+        "[['a', 'b']].forEach((keys = []) => tx.delete(...keys))",
+        "[['a', 'b']].forEach((...all) => tx.delete(...all[0]))",
+        "[['a', 'b']].forEach((keys) => drop(...keys))",
+        "tx.step('all', () => tx.delete(...['a', 'b']))",
+    ] {
+        let ending = run_body(&format!("const drop = (...keys) => tx.delete(...keys); {slip}"));
+        assert!(aborted_saying(&ending, "exception", "options"), "{slip}: {ending:?}");
+    }
 }
 
 #[test]

@@ -1,4 +1,4 @@
-import { workflow, abort } from "leaseflow";
+import { workflow, abort, allowAtLoad } from "leaseflow";
 
 const increment = (tx, key) => {
   const count = (tx.get(key) ?? 0) + 1;
@@ -25,6 +25,7 @@ export const code = workflow({
 
 // Gives what an earlier run left in a module's variable, a global and a prototype.
 let left = 0;
+allowAtLoad("workflows.ts");
 export const carry = workflow({
   run() {
     const seen = [left, globalThis.left ?? 0, [].left ?? 0];

@@ -1,0 +1,57 @@
+# Counters in a module
+
+Every run starts from the module as it loaded, so `receipt:${++last}` names one key in every run, and receipts replace each other. [A finder at deploy](bugs/r3-6-plain-counter-repeats.md) went by syntax, in 1,075 lines, with 200 more for two shapes in packages. An independent check showed it wrong both ways: it missed `used.at(-1) + 1`, and refused a service that makes a local `new Ledger()`. Each shape that was added left the next.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| More shapes, or a real points-to analysis | Whether a value comes round to its own place is undecidable, and `eval`, proxies and packages stay out of reach. |
+| Abort any run that changes its module | Every cache does. So do zod's `parse`, `uuid`'s `v7`, and a caught error. |
+| Try workflows at deploy | There are no arguments and no keys, so most paths are never reached. |
+| Rehearse, and compare calls by position | [The first attempt](what-packages-expect.md#counters). A memoized read aborted 49 sound payments in 50, stored ones too. |
+| **Rehearse a run that changed its module, and compare effects by name** | Chosen |
+
+## The rule
+
+A name or a value comes from a counter if every run would repeat it, though a run on the module that an earlier one left would have another in its place. Each clause answers a sound program that a plain second run would abort.
+
+| Clause | Sound program |
+|---|---|
+| Compare final effects, and not calls | A memo skips a read. `sides.reverse()` writes in another order. |
+| Only a replacement counts | A flag skips a write. A buffer adds one. A registry throws the second time. |
+| It must repeat under 20 other seeds, with the same replacement | A pool of random bytes, and `uuid`'s `v7`. One other seed would take a coin for a counter. |
+| It must repeat once the run's writes are in the keys | `tx.get(key) ?? EMPTY`, a map of loaded wallets, and ids from a block that a key hands out. |
+| Those writes are also tried one at a time | The same, behind `if (tx.get("paid")) abort()`. To excuse a run that then aborts would miss most real counters. |
+| The earlier run may be of a neighbouring request | None: this finds `known.set(order, known.size + 1)`, which gives one request the same number twice. |
+
+The tables in `tests/runtime/counters` have 88 counters and 58 sound programs, and `repeats.rs` has 23 more counters in other effects and files. All are judged rightly. The sound programs must give the same ending and keys as with the check off, under 100 seeds.
+
+## Knowing that a module changed
+
+The heap already knows its hot pages, but every call dirties some: the allocator, the table of shapes, and counts that drift. So as a bundle loads, the interpreter lists the words that hold variables, properties, items, entries and iterators' places. After a commit, those words of the hot pages are compared with the snapshot. The first version found no counter at all, since sealing moves every object off the collector's list.
+
+The run's calls must be written down before that is known. They go into reused buffers. A traced run does neither, and a path that counts is never learned.
+
+## Cost
+
+Interpreted runs on a busy machine, best of 20 rounds, in µs of CPU. The check was turned off with `allowAtLoad`. Differences of 1 or 2 are noise.
+
+| Run | Changes its module | Off | On |
+|---|---|---|---|
+| Empty, with 90 bytes of arguments | No | 4.1 | 4.7 |
+| Three reads and writes | No | 9.9 | 8.6 |
+| The same with zod as `args` | No | 34.6 | 34.7 |
+| The same with a memo | Yes | 9.7 | 107 |
+| The same with a caught error, whose stack the prelude keeps | Yes | 18 | 142 |
+| The same with a top-level schema's `parse` | Yes | 38 | 202 |
+| Two of `uuid`'s `v7` | Yes | 22 | 218 |
+
+No run with zod, `uuid`, `nanoid` or `bignumber.js` was aborted, in 1,000 each. The rehearsals' own bookkeeping, which parses effects into trees, is not tuned.
+
+## What gives way
+
+- A counter shows at its first run, in a test or in `dev`, and no longer at deploy. If it reaches production, those runs abort with no effects, and their ids keep that outcome.
+- A count that is meant to start again, as in `line:${++line}`, makes the very effects of a mistake. It is aborted until it moves into `run` or is allowed. Code from before cluster version 26 is never checked.
+- Not found: a counter that shows only in a third run, one that only makes a later run abort or skip a write, one on a branch that is chosen at random, and one that is only added to a key's own value.
+- A trace is learned from a run in which the module's change made no difference. Other values on the same path are checked only once in 1,024 runs.
