@@ -4,9 +4,9 @@
 //! no thread up, and a failure to load leaves the old code in place.
 
 use std::cell::Cell;
-use std::mem;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use std::{mem, panic, thread};
 
 use foldhash::HashMap;
 use leaseflow_engine::Queues;
@@ -74,7 +74,7 @@ impl Sandboxes {
         log_console: bool,
         mode: TraceMode,
     ) -> Result<Vec<String>, LoadError> {
-        let load = |_| {
+        let load = || {
             let console: Console = Box::new(|line| tracing::info!(target: "workflow", "{line}"));
             Sandbox::load_with_console(
                 bundle,
@@ -83,7 +83,7 @@ impl Sandboxes {
             )
         };
         let slots = self.shared.iter().chain(&self.executors);
-        let mut sandboxes = slots.clone().map(load).collect::<Result<Vec<_>, _>>()?;
+        let mut sandboxes = load_at_once(slots.clone().count(), load)?;
         let traces = trace(&mut sandboxes, mode);
         let _old = mem::replace(&mut *self.traces.lock(), traces);
         let workflows = sandboxes.first().map(Sandbox::workflows).unwrap_or_default();
@@ -96,6 +96,24 @@ impl Sandboxes {
         }
         Ok(workflows)
     }
+}
+
+/// Loads on up to half of the cores. The rest go on serving the old code.
+fn load_at_once(
+    count: usize,
+    load: impl Fn() -> Result<Sandbox, LoadError> + Sync,
+) -> Result<Vec<Sandbox>, LoadError> {
+    let threads = thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(2));
+    thread::scope(|scope| {
+        let start = |first: usize| {
+            let load = &load;
+            let share = move || Vec::from_iter((first..count).step_by(threads).map(|_| load()));
+            thread::Builder::new().name("code-loader".into()).spawn_scoped(scope, share)
+        };
+        let loaders = (0..threads.min(count)).map(start).collect::<Result<Vec<_>, _>>()?;
+        let shares = loaders.into_iter().map(|it| it.join());
+        shares.flat_map(|it| it.unwrap_or_else(|panic| panic::resume_unwind(panic))).collect()
+    })
 }
 
 /// Traces are only for speed, so the code is served without them if need be.
