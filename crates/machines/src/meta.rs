@@ -85,7 +85,7 @@ impl Meta {
             request => request,
         };
         // That the store can reach itself does not show that any worker could have renewed.
-        if !matches!(request, MetaRequest::Await { .. }) {
+        if !matches!(request, MetaRequest::Await { .. } | MetaRequest::ReportSilentZone(_)) {
             self.membership.advance_clock(wall_ms);
         }
         // A renewal is heard before anyone is judged, and told of the expiries.
@@ -174,6 +174,10 @@ impl Meta {
                 self.membership.judge_awaited(&tenures, waited_ms);
                 tenures.retain(|tenure| self.membership.is_retired(*tenure));
                 Reply::Retired(tenures)
+            }
+            MetaRequest::ReportSilentZone(zone) => {
+                self.membership.judge_zone(&zone);
+                Reply::Done
             }
             MetaRequest::Retire(tenure) => {
                 self.membership.retire(tenure);

@@ -80,6 +80,9 @@ pub struct Profile {
     /// What it runs.
     #[serde(default = "Program::unversioned")]
     pub program: Program,
+    /// Where it runs, as the store nodes there name it.
+    #[serde(default, skip_serializing_if = "crate::is_default")]
+    pub zone: Option<String>,
 }
 
 crate::self_describing!(Profile);

@@ -68,6 +68,9 @@ impl ClusterVersion {
     pub const SPENT_RESERVES: Self = Self(24);
     /// A restore's batches are [requests of their own](crate::store::RecordRequest::Load).
     pub const FENCED_LOADS: Self = Self(25);
+    /// A tenure names its zone, and a [silent zone](crate::store::MetaRequest::ReportSilentZone)
+    /// is expired in one step.
+    pub const SILENT_ZONES: Self = Self(26);
     /// A listing asks every worker for a cutoff, before it leaves an expired key out.
     pub const CUTOFFS: Self = Self(26);
     /// The store [asks for a second host's clock](crate::store::Reply::LoneClock) after a restart.

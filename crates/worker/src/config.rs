@@ -123,6 +123,7 @@ impl Config {
             peer_address: self.peer_advertise.clone().unwrap_or_else(|| peer.to_string()),
             lease_timeout_ms: self.lease_timeout_ms,
             program: Default::default(),
+            zone: self.zone.clone(),
         })
     }
 }

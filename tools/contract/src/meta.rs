@@ -18,8 +18,14 @@ async fn ask(store: &dyn Store, request: MetaRequest) -> Reply {
 
 async fn begin(store: &dyn Store, address: &str, nonce: u64, lease_timeout_ms: u32) -> Tenure {
     let (name, url, peer_address) = (address.into(), address.into(), address.into());
-    let profile =
-        Profile { name, url, peer_address, lease_timeout_ms, program: Default::default() };
+    let profile = Profile {
+        name,
+        url,
+        peer_address,
+        lease_timeout_ms,
+        program: Default::default(),
+        zone: None,
+    };
     match ask(store, MetaRequest::Begin { profile, nonce }).await {
         Reply::Begun(tenure, view) if view.member(tenure).is_some() => tenure,
         other => panic!("beginning got {other:?}"),

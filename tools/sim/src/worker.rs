@@ -63,6 +63,7 @@ impl Worker {
                 peer_address,
                 lease_timeout_ms,
                 program: Default::default(),
+                zone: None,
             };
             Self {
                 config: draw_config(dice, profile, tightness),

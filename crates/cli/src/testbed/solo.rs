@@ -31,6 +31,7 @@ impl Solo {
             peer_address: String::new(),
             lease_timeout_ms: TIMEOUT_MS_DEFAULT,
             program: Default::default(),
+            zone: None,
         };
         let store = MemoryStore::new(Layout::even(1));
         let config = Config { has_exact_clock: true, ..Config::new(profile) };

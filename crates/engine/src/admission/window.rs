@@ -137,6 +137,7 @@ mod tests {
             peer_address,
             lease_timeout_ms: 2000,
             program,
+            zone: None,
         }))
     }
 

@@ -384,7 +384,14 @@ fn a_new_group_is_not_stuck_until_its_first_write_back_is_late() {
 
     let layout = leaseflow_protocol::store::Layout::even(1);
     let (name, url, peer_address, program) = Default::default();
-    let config = Config::new(Profile { name, url, peer_address, lease_timeout_ms: 2000, program });
+    let config = Config::new(Profile {
+        name,
+        url,
+        peer_address,
+        lease_timeout_ms: 2000,
+        program,
+        zone: None,
+    });
     let mut write_back = WriteBack::new(Tenure(1), &config, &Groups::unsplit(&layout));
     write_back.regroup(&Groups::new(&layout, |slot| RecordGroup(slot as u16 % 2)));
     let image = AfterImage { key: Key::user("a"), record: Default::default() };

@@ -278,6 +278,7 @@ mod tests {
                 peer_address,
                 lease_timeout_ms: 2000,
                 program: Default::default(),
+                zone: None,
             };
             Member { tenure: Tenure(number), profile, expiry_reason, serving }
         };

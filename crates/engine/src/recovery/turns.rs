@@ -120,6 +120,7 @@ mod tests {
             peer_address,
             lease_timeout_ms: 2000,
             program: Default::default(),
+            zone: None,
         };
         let member = |number| Member {
             tenure: Tenure(number),

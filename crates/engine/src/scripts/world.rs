@@ -86,6 +86,7 @@ fn new_engine(index: u64, layout: &Layout, adjust: impl Fn(&mut Config)) -> Engi
         peer_address,
         lease_timeout_ms: 2000,
         program: Default::default(),
+        zone: None,
     });
     // Scripts have too few keys to fill a call.
     config.write_back_delay_ms_max = 50;
@@ -396,6 +397,7 @@ impl World {
             peer_address,
             lease_timeout_ms: 2000,
             program: Default::default(),
+            zone: None,
         });
         adjust(&mut config);
         self.engines[worker] = Engine::new(config, self.store.layout().clone(), self.now_ms);

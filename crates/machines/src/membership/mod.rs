@@ -94,6 +94,9 @@ struct MemberState {
     changed_in: u64,
     nonce: u64,
     renewed_ms: u64,
+    /// Its first renewal after the last that it missed.
+    #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
+    resumed_ms: u64,
     /// The extra time that it has earned by being slow rather than lost.
     #[serde(rename = "grace_ms")]
     allowance_ms: u64,
@@ -250,13 +253,14 @@ impl Membership {
     /// `None` during a succession, or if every id has been used.
     pub(crate) fn begin(
         &mut self,
-        profile: Profile,
+        mut profile: Profile,
         nonce: u64,
         numbers: &Numbers,
     ) -> Option<Tenure> {
         if self.is_in_succession() {
             return None;
         }
+        profile.zone.take_if(|_| self.version < ClusterVersion::SILENT_ZONES);
         let is_here =
             |state: &&MemberState| state.member.profile.peer_address == profile.peer_address;
         if let Some(state) =
@@ -264,7 +268,13 @@ impl Membership {
         {
             // Or a tenure whose reply was slow would expire before its worker had heard of it.
             let tenure = state.member.tenure;
-            self.members.get_mut(&tenure)?.hear(self.clock_ms);
+            let state = self.members.get_mut(&tenure)?;
+            state.hear(self.clock_ms, self.version);
+            // A tenure from before an upgrade repeats its beginning, to name its zone.
+            if state.member.profile.zone.is_none() && profile.zone.is_some() {
+                self.revision += 1;
+                (state.member.profile.zone, state.changed_in) = (profile.zone, self.revision);
+            }
             return Some(tenure);
         }
         if self.tenures_begun == 0 && self.version >= ClusterVersion::CREATIONS {
@@ -291,6 +301,7 @@ impl Membership {
             changed_in: revision,
             nonce,
             renewed_ms,
+            resumed_ms: 0,
             allowance_ms: 0,
             stall: None,
             stalled_ms: 0,
@@ -310,7 +321,7 @@ impl Membership {
         let Some(state) = self.members.get_mut(&tenure).filter(|state| state.is_live()) else {
             return;
         };
-        state.hear(self.clock_ms);
+        state.hear(self.clock_ms, self.version);
         (state.revision, state.snapshot) =
             (state.revision.max(revision), state.snapshot.max(snapshot));
         state.hear_stall(stall, self.clock_ms);

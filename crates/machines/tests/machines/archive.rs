@@ -30,7 +30,8 @@ impl Cluster {
         for number in 0..300 {
             let [name, url, peer_address] = [number; 3].map(|it| it.to_string());
             let (lease_timeout_ms, program) = (600_000, Program::default());
-            let profile = Profile { name, url, peer_address, lease_timeout_ms, program };
+            let profile =
+                Profile { name, url, peer_address, lease_timeout_ms, program, zone: None };
             cluster.meta.apply(MetaRequest::Begin { profile, nonce: 0 }, 0);
         }
         let setting = Some(Setting { url: "url".into(), keep_ms: u64::MAX });

@@ -37,7 +37,7 @@ impl Cluster {
         meta.apply(MetaRequest::CompleteSuccession(begun), now_ms);
         let [name, url, peer_address] = [keeper; 3].map(|it| it.to_string());
         let (lease_timeout_ms, program) = (600_000, Program::default());
-        let profile = Profile { name, url, peer_address, lease_timeout_ms, program };
+        let profile = Profile { name, url, peer_address, lease_timeout_ms, program, zone: None };
         meta.apply(MetaRequest::Begin { profile, nonce: 0 }, now_ms);
         let mut cluster = Self { meta, keeper, ..Self::default() };
         let setting = Some(Setting { url: "url".into(), keep_ms: u64::MAX });

@@ -3,6 +3,7 @@
 use leaseflow_machines::Meta;
 use leaseflow_protocol::membership::{DeploymentId, ExpiryReason, Profile, Renewal, Stall, View};
 use leaseflow_protocol::store::{MetaRequest, Reply};
+use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{IdWindow, SnapshotEpoch, Tenure};
 
 /// Tenures are named by their numbers.
@@ -11,16 +12,18 @@ struct Cluster {
     wall_ms: u64,
     stalled: Vec<u32>,
     stall: Stall,
+    /// Workers are dealt among so many zones, by their numbers.
+    zones: u32,
 }
 
 impl Cluster {
     fn of(workers: u32) -> Self {
-        let mut cluster = Self {
-            meta: Meta::default(),
-            wall_ms: 1 << 40,
-            stalled: Vec::new(),
-            stall: Stall::Failing,
-        };
+        Self::in_zones(workers, 0, Meta::default())
+    }
+
+    fn in_zones(workers: u32, zones: u32, meta: Meta) -> Self {
+        let mut cluster =
+            Self { meta, zones, wall_ms: 1 << 40, stalled: Vec::new(), stall: Stall::Failing };
         for worker in 1..=workers {
             cluster.begin(worker, 0);
         }
@@ -39,6 +42,7 @@ impl Cluster {
             name,
             lease_timeout_ms: 2000,
             program: Default::default(),
+            zone: worker.checked_rem(self.zones).map(|zone| zone.to_string()),
         };
         match self.apply(MetaRequest::Begin { profile, nonce }) {
             Reply::Begun(tenure, _) => tenure.0,
@@ -76,6 +80,17 @@ impl Cluster {
     /// A record group says that it has awaited this tenure for so long.
     fn await_resend(&mut self, tenure: u32, waited_ms: u64) -> Reply {
         self.apply(MetaRequest::Await { tenures: vec![Tenure(tenure)], waited_ms })
+    }
+
+    /// A record group says that it awaits these tenures, and hears no store node of zone 0.
+    fn await_zone(&mut self, tenures: &[u32], waited_ms: u64) {
+        let tenures = tenures.iter().copied().map(Tenure).collect();
+        self.apply(MetaRequest::Await { tenures, waited_ms });
+        self.apply(MetaRequest::ReportSilentZone("0".into()));
+    }
+
+    fn expired(&self) -> Vec<u32> {
+        self.failure_detector().into_iter().map(|(tenure, _)| tenure).collect()
     }
 
     fn failure_detector(&self) -> Vec<(u32, ExpiryReason)> {
@@ -134,9 +149,86 @@ fn a_grace_period_that_no_worker_can_reach_expires_nobody() {
     let mut cluster = Cluster::of(2);
     for _ in 0..100 {
         cluster.wall_ms += 100;
-        cluster.await_resend(2, 0);
+        cluster.await_zone(&[2], 0);
     }
     assert_eq!(cluster.failure_detector(), []);
+}
+
+/// Sixty workers in three zones, and the tenures of each zone.
+fn crowd() -> (Cluster, [Vec<u32>; 3]) {
+    let zones = [0, 1, 2].map(|zone| (1..=60).filter(|it| it % 3 == zone).collect());
+    (Cluster::in_zones(60, 3, Meta::default()), zones)
+}
+
+#[test]
+fn a_silent_zone_expires_in_one_step_whatever_allowance_the_survivors_have_earned() {
+    let (mut cluster, [lost, near, far]) = crowd();
+    let survivors = [near.clone(), far.clone()].concat();
+    cluster.pass(100, &lost[..2], &[]);
+    cluster.pass(900, &near, &[]);
+    cluster.pass(200, &survivors[2..], &[]);
+    cluster.await_zone(&lost, 0);
+    assert_eq!(cluster.expired(), [0; 0], "the far zone has only just found the leader");
+    cluster.pass(100, &[&survivors[2..], &lost[..1]].concat(), &[]);
+    cluster.await_zone(&lost, 0);
+    assert_eq!(cluster.expired(), lost[1..]);
+}
+
+#[test]
+fn a_zone_keeps_its_leases_unless_three_quarters_are_silent_and_each_other_zone_is_heard() {
+    for (heard_of_each, duration_ms, expired) in [
+        ([5, 11, 11], 500, 15),
+        ([5, 11, 11], 400, 0),
+        ([6, 20, 20], 1900, 0),
+        ([0, 20, 10], 1900, 0),
+        ([0, 0, 0], 1900, 0),
+    ] {
+        let (mut cluster, zones) = crowd();
+        let heard = [0, 1, 2].map(|zone| &zones[zone][..heard_of_each[zone]]).concat();
+        cluster.pass(duration_ms, &heard, &[]);
+        cluster.await_zone(&zones[0], 1000);
+        assert_eq!(cluster.expired().len(), expired, "{heard_of_each:?} for {duration_ms} ms");
+    }
+}
+
+#[test]
+fn a_zone_of_three_tenures_keeps_its_allowance() {
+    let mut cluster = Cluster::in_zones(9, 3, Meta::default());
+    cluster.pass(1000, &[1, 2, 4, 5, 7, 8], &[]);
+    cluster.pass(100, &[3, 6, 9], &[]);
+    cluster.pass(1000, &[1, 2, 4, 5, 7, 8], &[]);
+    cluster.await_zone(&[3, 6, 9], 1000);
+    assert_eq!(cluster.expired(), [0; 0]);
+}
+
+#[test]
+fn in_a_crowd_only_the_last_few_awaited_have_a_short_lease_and_only_once_resends_have_paused() {
+    let (mut cluster, _) = crowd();
+    cluster.pass(500, &Vec::from_iter(5..=60), &[]);
+    cluster.await_zone(&[1, 2, 3, 4], 1000);
+    cluster.await_zone(&[1, 2, 3], 0);
+    assert_eq!(cluster.expired(), [0; 0]);
+    cluster.await_zone(&[1, 2, 3], 100);
+    assert_eq!(cluster.expired(), [1, 2, 3]);
+}
+
+#[test]
+fn version_25_keeps_its_rules_and_a_tenure_names_its_zone_after_the_upgrade() {
+    let mut meta = Meta::before_any_entry();
+    meta.enter(ClusterVersion::OLDEST_SERVED);
+    let mut cluster = Cluster::in_zones(60, 3, meta);
+    cluster.pass(500, &Vec::from_iter(5..=60), &[]);
+    cluster.apply(MetaRequest::Await { tenures: (1..=4).map(Tenure).collect(), waited_ms: 0 });
+    assert_eq!(cluster.expired(), [1, 2, 3, 4]);
+
+    cluster.meta.enter(ClusterVersion::SILENT_ZONES);
+    let known = cluster.meta.view();
+    assert!(known.members.iter().all(|member| member.profile.zone.is_none()));
+    assert_eq!(cluster.begin(7, 0), 7);
+    let renewal = Renewal { revision: known.revision, ..cluster.renewal(8) };
+    let Reply::Changes(changes) = cluster.apply(MetaRequest::Renew(renewal)) else { panic!() };
+    let view = changes.applied_to(&known).unwrap();
+    assert_eq!(view.member(Tenure(7)).unwrap().profile.zone.as_deref(), Some("1"));
 }
 
 #[test]

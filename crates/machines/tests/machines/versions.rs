@@ -16,7 +16,7 @@ fn begin(meta: &mut Meta, name: &str, oldest: u32, newest: u32) -> Result<Tenure
     let versions = Versions { oldest: ClusterVersion(oldest), newest: ClusterVersion(newest) };
     let (name, url, peer_address) = (name.into(), name.into(), name.into());
     let program = Program::speaking(versions);
-    let profile = Profile { name, url, peer_address, lease_timeout_ms: 2000, program };
+    let profile = Profile { name, url, peer_address, lease_timeout_ms: 2000, program, zone: None };
     match meta.apply(MetaRequest::Begin { profile, nonce: 0 }, 0) {
         Reply::Begun(tenure, _) => Ok(tenure),
         Reply::Refused(problem) => Err(problem.message),

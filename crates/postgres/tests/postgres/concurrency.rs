@@ -267,6 +267,7 @@ async fn workers_agree_on_the_membership_across_checkpoints() {
             peer_address,
             lease_timeout_ms: u32::MAX,
             program: Default::default(),
+            zone: None,
         };
         Request::Meta(MetaRequest::Begin { profile, nonce: 0 })
     };

@@ -103,7 +103,14 @@ impl Primary {
         }
         if self.tenure.is_none() {
             let (name, url, peer_address, program) = Default::default();
-            let profile = Profile { name, url, peer_address, lease_timeout_ms: u32::MAX, program };
+            let profile = Profile {
+                name,
+                url,
+                peer_address,
+                lease_timeout_ms: u32::MAX,
+                program,
+                zone: None,
+            };
             match self.site.ask(MetaRequest::Begin { profile, nonce: world.now_ms }) {
                 Reply::Begun(tenure, view) => (self.tenure, self.view) = (Some(tenure), view),
                 other => panic!("{other:?}"),

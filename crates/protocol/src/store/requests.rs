@@ -173,6 +173,9 @@ pub enum MetaRequest {
     NoteQueuesCheckedAt(crate::membership::Checked),
     /// The same for [`Self::NoteNoQuotedIds`].
     NoteNoQuotedIdsAt(crate::membership::Checked),
+    /// From a record group that awaits tenures, and hears no store node of this zone. Gives up on
+    /// the zone's tenures if they are silent too, and the other zones' are not. → [`Reply::Done`]
+    ReportSilentZone(String),
 }
 
 impl Request {
@@ -215,6 +218,7 @@ impl MetaRequest {
             Self::NoteQueuesCheckedAt(_) | Self::NoteNoQuotedIdsAt(_) => {
                 ClusterVersion::NAMED_CHECKS
             }
+            Self::ReportSilentZone(_) => ClusterVersion::SILENT_ZONES,
             Self::NoteQueuesChecked => ClusterVersion::SALTS,
             Self::NoteNoQuotedIds => ClusterVersion::QUOTED_IDS,
             Self::RaiseVersionFloor { .. } => ClusterVersion::BASE,

@@ -2,7 +2,7 @@
 //!
 //! This is only for speed. Record groups cannot be near, since keys are hashed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::store::Numbers;
@@ -14,6 +14,14 @@ use crate::shape::{Group, NodeIndex, Shape};
 impl PlacementMap {
     fn zone_of_node(&self, node: NodeIndex) -> Option<&str> {
         self.addresses.get(&node)?.zone.as_deref()
+    }
+
+    /// The zones that have store nodes, but none of these.
+    pub(crate) fn zones_without(&self, nodes: impl Iterator<Item = NodeIndex>) -> BTreeSet<String> {
+        let mut zones: BTreeSet<_> =
+            self.addresses.values().filter_map(|it| it.zone.clone()).collect();
+        nodes.filter_map(|node| self.zone_of_node(node)).for_each(|zone| _ = zones.remove(zone));
+        zones
     }
 
     /// Each journal group goes to the zone that leads the fewest so far, and there to such a node.

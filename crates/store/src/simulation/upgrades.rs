@@ -299,7 +299,8 @@ fn once_it_is_finalized_the_previous_release_is_turned_away_and_told_what_to_do(
         // As over a connection from before.
         let ((name, url, peer_address), program) =
             (Default::default(), Program::speaking(versions));
-        let profile = Profile { name, url, peer_address, lease_timeout_ms: 2000, program };
+        let profile =
+            Profile { name, url, peer_address, lease_timeout_ms: 2000, program, zone: None };
         let begun = client.call(Request::Meta(MetaRequest::Begin { profile, nonce: 1 })).await;
         assert!(matches!(begun, Ok(Reply::Refused(_))), "{begun:?}");
 

@@ -10,9 +10,9 @@ use super::world::World;
 use crate::shape::{Group, Shape};
 use crate::{Client, GroupCounts};
 
-const ZONES: [&str; 3] = ["a", "b", "c"];
+pub(super) const ZONES: [&str; 3] = ["a", "b", "c"];
 
-fn in_zones(shape: Shape, version: ClusterVersion) -> World {
+pub(super) fn in_zones(shape: Shape, version: ClusterVersion) -> World {
     let mut world = World::new(0, shape, 1 << 20);
     for (node, zone) in world.nodes.iter().zip(ZONES.into_iter().cycle()) {
         node.zone.set(Some(zone));
@@ -29,7 +29,8 @@ fn in_zones(shape: Shape, version: ClusterVersion) -> World {
 
 async fn begin(worker: &Client, address: usize, nonce: u64) -> (Tenure, View) {
     let ((name, url, program), peer_address) = (Default::default(), address.to_string());
-    let profile = Profile { name, url, peer_address, lease_timeout_ms: 600_000, program };
+    let profile =
+        Profile { name, url, peer_address, lease_timeout_ms: 600_000, program, zone: None };
     let request = Request::Meta(MetaRequest::Begin { profile, nonce });
     loop {
         if let Ok(Reply::Begun(tenure, view)) = worker.call(request.clone()).await {

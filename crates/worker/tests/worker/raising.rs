@@ -131,6 +131,7 @@ async fn an_older_cluster_is_neither_served_nor_raised_until_its_older_workers_h
         peer_address: "old".to_owned(),
         lease_timeout_ms: 600_000,
         program: old_program(),
+        zone: None,
     };
     let Reply::Begun(tenure, _) = old.tell(MetaRequest::Begin { profile, nonce: 1 }).await else {
         panic!("the old worker was refused")

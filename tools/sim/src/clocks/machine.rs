@@ -60,6 +60,7 @@ impl Worker {
             peer_address: address.to_owned(),
             lease_timeout_ms: 2000,
             program: Default::default(),
+            zone: None,
         };
         let process = Rc::new(Process { queues, unix_ms, steady_ms, call, reply });
         let early = Rc::clone(&process);

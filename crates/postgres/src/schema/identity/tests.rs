@@ -29,6 +29,7 @@ fn any_request(meta: &Meta, draw: &mut impl FnMut(u64) -> u64) -> MetaRequest {
                 peer_address: address.to_string(),
                 lease_timeout_ms: 1000,
                 program: Program::speaking(Versions { oldest, newest }),
+                zone: None,
             };
             MetaRequest::Begin { profile, nonce: draw(2) }
         }

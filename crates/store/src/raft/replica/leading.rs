@@ -3,19 +3,21 @@
 //! It begins once the leader has applied an entry of its own. From then on it tells every client
 //! of the epoch, logs its table's upkeep, and tells the membership service whom it awaits.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 use std::{io, mem};
 
+use futures::future::join_all;
 use leaseflow_machines::{Directive, GrantLimits, LeaderEpoch};
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::store::{MetaRequest, RecordRequest, Reply, Request, Store};
+use leaseflow_protocol::version::ClusterVersion;
 use openraft::ServerState;
 use openraft::async_runtime::WatchReceiver;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Replica;
-use super::resend_wave::ResendWave;
 use crate::client::Client;
 use crate::codec::encode;
 use crate::command::Command;
@@ -135,6 +137,17 @@ impl Replica {
         Some(raft.client_write(packed).await.ok()?.log_id)
     }
 
+    /// Those that may be reported. When only the link between two zones is cut, groups move to the
+    /// third, whose nodes hear both. So nobody who awaits a tenure reports either.
+    fn silent_zones(&self) -> BTreeSet<String> {
+        if self.context.version() < ClusterVersion::SILENT_ZONES {
+            return BTreeSet::new();
+        }
+        let directory = &self.context.directory;
+        let heard = directory.detector.distances().into_iter().map(|(_, node)| node);
+        directory.placement().zones_without(heard.chain([self.context.identity.index]))
+    }
+
     /// Has the membership service give up on the tenures that do not resend, so that they are
     /// recovered.
     async fn shorten_grace(&self, raft: &Raft) {
@@ -145,7 +158,6 @@ impl Replica {
             })
         };
         let (mut client, mut stragglers_since, mut count) = (None, Instant::now(), 0);
-        let mut wave = ResendWave::default();
         loop {
             sleep(REPORT_INTERVAL).await;
             let Some((resent, tenures)) = awaited().filter(|(_, all)| !all.is_empty()) else {
@@ -156,14 +168,14 @@ impl Replica {
             if is_coming {
                 stragglers_since = Instant::now();
             }
-            if !wave.has_passed(count + resent, is_coming) {
-                continue;
-            }
             let waited_ms = stragglers_since.elapsed().as_millis() as u64;
             let client = client.get_or_insert_with(|| Client::over(self.context.directory.copy()));
-            let reply = client.call(Request::Meta(MetaRequest::Await { tenures, waited_ms }));
+            let call = |request| client.call(Request::Meta(request));
+            let reports = self.silent_zones().into_iter().map(MetaRequest::ReportSilentZone);
+            let reply = call(MetaRequest::Await { tenures, waited_ms });
+            let (reply, _) = futures::join!(reply, join_all(reports.map(call)));
             let (Ok(Reply::Retired(retired)), Group::Records(shard)) =
-                (reply.await, self.context.identity.shape.root_of(self.group))
+                (reply, self.context.identity.shape.root_of(self.group))
             else {
                 continue;
             };

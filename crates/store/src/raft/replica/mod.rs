@@ -6,7 +6,6 @@ mod leading;
 mod life;
 pub(crate) mod proposer;
 mod requests;
-mod resend_wave;
 mod status;
 mod submissions;
 mod upkeep;
