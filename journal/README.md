@@ -92,6 +92,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [Overload that outlasts its cause](metastable-overload.md): five loops, and a window that closes
 - [The engine in parts](engine-shape.md): a pipelined hot chain, streamed write-backs, and what the thread costs
 - [A crowd on one machine](crowd.md)
+- [A silent zone, and its return](silent-zones.md)
 - [Hundreds of workers](hundreds-of-workers.md): an overload that did not end, what a thin worker costs, and where its waits come from
 - [Beats and gateways](gateways.md): how 300 thin workers stopped calling every store node
 

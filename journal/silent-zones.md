@@ -1,0 +1,26 @@
+# A silent zone, and its return
+
+**The problem.** On 300 workers, a frozen zone [never recovered](crowd.md). New record leaders grant nothing until the dead tenures are recovered. Those were expired after 500 ms of quiet *plus the
+common allowance*, and the failover itself made the survivors late, so the allowance reached about 3 s. When the report came before the allowance, the same race fenced live workers: an election of the
+meta group uses up to 450 ms of their 500.
+
+## The rules
+
+Both are in [the failure detector](../crates/machines/src/membership/failure_detector.rs), from cluster version 26.
+
+1. **A silent zone ends in one step, with no allowance.** A record leader that awaits tenures reports each zone of which it hears no store node. The zone's quiet tenures expire if it has four or more,
+   three quarters have been quiet for 500 ms, and most tenures of each other zone have been in touch for 200 ms.
+2. **Only the last few awaited tenures have a short lease**: three, or a sixteenth of all. In a crowd, no resend may have come for up to 300 ms either.
+
+| Option | Why not |
+|---|---|
+| Judge a zone by its renewals alone, as the prototype did | With one link between two zones cut, the meta leader hears nothing of one zone until it has handed over to the third, which takes over a second. That zone would be fenced, though it serves after the handover. The store nodes are a second witness: the third zone's hear both. |
+| Ask only that the other zones have just renewed | After the meta group's election every tenure has been quiet for 250 to 450 ms. A zone that found the new leader a moment after the others would be fenced. |
+| Bound the number of awaited tenures, and no more | The last sixteenth of a wave of resends are a few too. So the pause of `ResendWave` stays, as one line of the rule. It no longer delays the zone's report. |
+| Delete the common allowance | It is what keeps live workers when the hosts are short of CPU. It only must not apply to a silent zone. |
+| Send the zone with each renewal | Renewals are most of the meta group's log. A tenure from before the upgrade repeats its `Begin` once instead. |
+
+**What it costs.** More than a few silent workers that are not a whole zone, such as a large machine's, now keep their whole lease while a new record leader awaits them. They had 500 ms and the allowance.
+Until an upgrade is finalized, version 25's rule holds without the leader's pause, so a crowd that loses a silent store node then may have live workers fenced.
+
+[The scripts](../crates/store/src/simulation/lost_zones.rs) run 51 workers and a real store in simulated time. They cut each zone off, cut links between two zones one way and both, and lose a store node beside a distant zone.
