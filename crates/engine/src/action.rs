@@ -45,7 +45,9 @@ pub(crate) enum Purpose {
     Begin {
         nonce: u64,
     },
-    Renew,
+    Renew {
+        sent_ms: u64,
+    },
     Forget(CallId),
     Recover(Tenure, CallId),
     Salvage(SalvageCall),

@@ -48,6 +48,8 @@ pub struct Engine {
     current: Option<Coordinator>,
     /// Until then, a new tenure must show that it can commit before it serves.
     trials_end_ms: u64,
+    /// When it woke from a pause as long as its lease, until it hears whether it was fenced.
+    woke_ms: Option<u64>,
     actions: Vec<Action>,
     /// All but the current tenure's.
     stats: Stats,
@@ -68,13 +70,21 @@ impl Engine {
             loaded: DeploymentId::default(),
             current: None,
             trials_end_ms: 0,
+            woke_ms: None,
             actions: Vec::new(),
             stats: Stats::default(),
         }
     }
 
+    fn lease_ms(&self) -> u64 {
+        self.config.profile.lease_timeout_ms.into()
+    }
+
     /// Moves time on, never back, and gives the coordinator of the tenure.
     fn current_at(&mut self, now_ms: u64) -> Option<&mut Coordinator> {
+        if now_ms >= self.now_ms + self.lease_ms() {
+            self.woke_ms = Some(now_ms);
+        }
         self.now_ms = self.now_ms.max(now_ms);
         let current = self.current.as_mut()?;
         current.advance_to(self.now_ms);
@@ -246,8 +256,11 @@ impl Engine {
     /// A call to the store is over.
     pub fn handle_store(&mut self, now_ms: u64, call: Call, reply: Result<Reply, Unavailable>) {
         self.current_at(now_ms);
-        if matches!(call.0, Purpose::Begin { .. } | Purpose::Renew) && reply.is_ok() {
+        if matches!(call.0, Purpose::Begin { .. } | Purpose::Renew { .. }) && reply.is_ok() {
             self.membership.handle_answer(self.now_ms, &self.config);
+            if let Purpose::Renew { sent_ms } = call.0 {
+                self.woke_ms.take_if(|woke_ms| *woke_ms <= sent_ms);
+            }
         }
         match (call.0, reply) {
             (Purpose::Own(tenure, purpose), reply) => {
@@ -283,12 +296,12 @@ impl Engine {
             (Purpose::Begin { .. }, Ok(Reply::Refused(problem))) => {
                 self.membership.handle_refusal(problem.message);
             }
-            (Purpose::Renew, Ok(Reply::Changes(changes))) => {
+            (Purpose::Renew { .. }, Ok(Reply::Changes(changes))) => {
                 if self.membership.learn_changes(changes) {
                     self.spread_view();
                 }
             }
-            (Purpose::Begin { .. } | Purpose::Renew, _) => {}
+            (Purpose::Begin { .. } | Purpose::Renew { .. }, _) => {}
         }
         self.end_if_fenced();
     }
@@ -298,6 +311,7 @@ impl Engine {
         assert!(self.current.is_none(), "rule 12: nothing is left of the last tenure");
         let is_rejoining = self.stats.get(Counter::TenuresBegun) > 0;
         self.stats.count(Counter::TenuresBegun);
+        self.woke_ms = None;
         let (config, store) = (self.config.clone(), (self.layout.clone(), self.groups.clone()));
         let code = (self.loaded, &*self.membership.view);
         let mut current = Coordinator::new(tenure, config, store, self.now_ms, is_rejoining, code);
@@ -340,7 +354,7 @@ impl Engine {
         if let Some(request) = self.membership.poll(self.now_ms, &self.config, renewing) {
             let purpose = match request {
                 MetaRequest::Begin { nonce, .. } => Purpose::Begin { nonce },
-                _ => Purpose::Renew,
+                _ => Purpose::Renew { sent_ms: self.now_ms },
             };
             call(purpose, Request::Meta(request));
         }
@@ -404,9 +418,10 @@ impl Engine {
 
     /// Whether requests are taken, and nothing shows that they cannot commit.
     pub fn is_ready(&self) -> bool {
-        self.current
-            .as_ref()
-            .is_some_and(|current| current.is_serving() && current.stall().is_none())
+        let current = self.current.as_ref();
+        // If the membership service is down, a check of the journal has told by then.
+        self.woke_ms.is_none_or(|woke_ms| self.now_ms >= woke_ms + self.lease_ms())
+            && current.is_some_and(|current| current.is_serving() && current.stall().is_none())
     }
 
     /// Counts what the shell has turned away, and refills its admission quotas. This is not the

@@ -2,7 +2,7 @@
 
 use leaseflow_machines::{MemoryStore, Meta};
 use leaseflow_protocol::request::Answer;
-use leaseflow_protocol::store::Layout;
+use leaseflow_protocol::store::{Layout, Reply};
 use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{Key, Stamp};
 
@@ -66,6 +66,24 @@ fn nor_is_one_that_reaches_only_its_journal_and_has_been_sealed() {
     world.hold(A, Kind::Membership);
     world.wait(FAILOVER_MS + 1000);
     assert!(!world.engine(A).is_ready());
+}
+
+#[test]
+fn a_worker_that_wakes_is_not_ready_until_it_has_heard_whether_it_was_fenced() {
+    let mut world = World::new();
+    let first = world.tenure(A);
+    world.hold(A, Kind::Membership);
+    world.wait(200);
+    let earlier = world.intercept(A, Kind::Membership);
+    world.pause(A);
+    world.wait(FAILOVER_MS);
+    world.hold(A, Kind::Append);
+    world.resume(A);
+    world.reply(earlier, Reply::Done);
+    assert!(world.tenure(A) == first && !world.engine(A).is_ready());
+    [Kind::Membership, Kind::Append].into_iter().for_each(|kind| world.release(A, kind));
+    world.wait(300);
+    assert!(world.tenure(A) != first && world.engine(A).is_ready());
 }
 
 /// Or a load balancer would turn an outage of the meta group into one of every key.
