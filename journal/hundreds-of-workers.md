@@ -154,7 +154,7 @@ Pacing claims by time, in proportion to workers times shards, would trade a shor
 After twice the peak, at half of it, the 300 workers had about 190,000 jobs open where 16,000 is usual. For 12 s, nearly half timed out, while almost none were refused.
 The jobs were spread evenly over the machines, whose tunnels were no fuller than at the peak. Clients were not retrying. Handoffs ran at five times their usual rate, and we do not know why.
 
-**We have a suspect, from reading alone.** A narrowed [window](../crates/engine/src/admission/window.rs) has 128 jobs at least, and excuses one that has gathered for 500 ms. So 300 workers
+**We have a suspect, from reading alone.** A narrowed [window](metastable-overload.md) has 128 jobs at least, and excuses one that has gathered for 500 ms. So 300 workers
 go on admitting 77,000 jobs a second even if none finishes, and each asks for keys until it times out. We saw 70,000 to 90,000 timeouts a second. The floor is for each worker, so it suits four and not 300.
 
 All twelve store nodes were also merging tables throughout, on half a core each. They hardly were when the peak was measured, so the true peak was lower just then.

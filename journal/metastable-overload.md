@@ -13,7 +13,7 @@ With 100 workers and a peak near 13,000 a second, 30,000 took goodput to **zero*
 A job left the window after 20 ms of gathering. The window narrowed only on jobs that finished, never below 128, and did not count the wait for the journal.
 So a full store was sent everything, and every job timed out with its keys claimed.
 
-[The window](../crates/engine/src/admission/window.rs) is now what the worker committed in the last 250 ms, plus its share of 2,048. That is FAST TCP with a fixed target. It closes
+The window, since replaced by [room](room.md), is now what the worker committed in the last 250 ms, plus its share of 2,048. That is FAST TCP with a fixed target. It closes
 by itself when nothing commits. A slow job leaves it only once that is far slower than the rest.
 
 A measured baseline, as in Vegas, was ruled out on paper: under shared congestion it creeps up. The target is not lower because 300 healthy workers on a slow network

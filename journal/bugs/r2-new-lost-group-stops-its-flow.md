@@ -12,6 +12,6 @@ Once the allowance is full, those that need a lost group are answered `unavailab
 
 **Cost.** Up to 128 MiB more in an outage, and early refusals beyond that. Nothing on the path of a commit: it is decided in the periodic review.
 
-**Left.** A group counts as lost after 2 s. Until then, a flow that awaits over 16 MiB from it starts nothing more.
+**Left.** A group counts as lost after 2 s. Until then, a flow that awaits over 16 MiB from it starts nothing more. [Room](../room.md) has since ended that, and replaced stranding.
 
 **Test.** `jobs_that_wait_for_a_lost_group_are_bounded_and_hold_up_no_others_of_their_flow` and `jobs_that_wait_for_a_paused_worker_hold_up_no_others_of_their_flow`.

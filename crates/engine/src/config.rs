@@ -18,13 +18,13 @@ pub struct Config {
     pub job_bytes_max: usize,
     /// Jobs with large values start only while those, and the journal, take less than this.
     pub fetched_bytes_max: usize,
-    /// How many jobs gather and run at once. The rest wait their turn.
-    pub window_jobs: usize,
-    /// Up to this many times as many do while their keys are slow to come.
-    pub window_widening_max: usize,
-    /// Fewer do while they take longer than this from their start to their commit,
+    /// How many jobs may have their keys and only wait to run. The rest wait their turn.
+    pub ready_jobs_max: usize,
+    /// A record group may leave this many keys unanswered, and the journal this many commits.
+    pub party_room: usize,
+    /// That changes to what it answers in this time beyond its quickest answer,
     pub latency_target_ms: u64,
-    /// but no fewer than this worker's share of this many.
+    /// and is always more by this worker's share of this many jobs.
     pub cluster_jobs_min: usize,
     /// A key or a workflow whose jobs all wait longer than this has its excess refused,
     pub delay_target_ms: u64,
@@ -86,9 +86,9 @@ impl Config {
             idle_timeout_ms: 600_000,
             job_bytes_max: 256 << 20,
             fetched_bytes_max: 32 << 20,
-            window_jobs: 1024,
-            window_widening_max: 16,
-            latency_target_ms: 175,
+            ready_jobs_max: 1024,
+            party_room: 256,
+            latency_target_ms: 200,
             cluster_jobs_min: 1 << 11,
             delay_target_ms: 30,
             flow_jobs_min: 64,

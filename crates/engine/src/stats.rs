@@ -36,7 +36,7 @@ counters! {
     FinishedLocally "finished_locally" "Those of them that needed no hop and no other worker's key",
     Forwards "forwards" "Requests sent on to the holder of their keys",
     ForwardsRepeated "forwards_repeated" "Forwarded requests routed again for want of an answer",
-    Queued "queued" "Requests that waited for admission before they gathered their keys",
+    Queued "queued" "Times that a request waited for room before it gathered its keys",
     Parts "parts" "Parts of batches given to executors",
     PartsPipelined "parts_pipelined" "Those of them that were queued behind a part with the same keys",
     Reruns "reruns" "Runs that ended at a key that was not gathered",

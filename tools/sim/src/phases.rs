@@ -183,8 +183,8 @@ impl World {
     }
 
     fn endings_per_second_min(&self) -> u64 {
-        // One flow may have half of a worker's window.
-        let jobs: usize = self.workers.iter().map(|it| it.config.window_jobs.div_ceil(2)).sum();
+        // One flow may have half of a worker's room.
+        let jobs: usize = self.workers.iter().map(|it| it.config.ready_jobs_max.div_ceil(2)).sum();
         let job_us = CLAIMS_IN_TURN * self.network.claim_round_trip_us();
         ENDINGS_PER_SECOND_MIN.min(jobs as u64 * 1000 * MS / job_us)
     }

@@ -112,14 +112,14 @@ fn draw_config(dice: &mut Dice, profile: Profile, tightness: f64) -> Config {
         true => dice.magnitude(tight) as usize,
         false => usual,
     };
-    Config {
+    let config = Config {
         executors: executors as usize,
         cache_bytes_max: limit(usual.cache_bytes_max, 1..=8000),
         idle_timeout_ms,
         job_bytes_max: limit(usual.job_bytes_max, 20_000..=500_000),
         flow_jobs_min: limit(usual.flow_jobs_min, 4..=60),
         journal_bytes_max: limit(usual.journal_bytes_max, 4000..=100_000),
-        window_jobs: limit(usual.window_jobs, 2..=200),
+        ready_jobs_max: limit(usual.ready_jobs_max, 2..=200),
         batch_jobs_max: limit(usual.batch_jobs_max, 1..=16),
         entry_bytes_max: limit(usual.entry_bytes_max, 1..=2000),
         appends_in_flight_max: limit(usual.appends_in_flight_max, 1..=16),
@@ -132,5 +132,10 @@ fn draw_config(dice: &mut Dice, profile: Profile, tightness: f64) -> Config {
         least_stay_ms,
         rebalances: limit(1, 1..=2) == 1,
         ..usual
+    };
+    // The other parties have as little room as the worker itself.
+    match config.ready_jobs_max {
+        jobs if jobs == usual.ready_jobs_max => config,
+        jobs => Config { party_room: jobs, cluster_jobs_min: jobs, ..config },
     }
 }

@@ -38,6 +38,8 @@ pub(super) struct Codel {
     is_remote: bool,
     /// How long each job holds up the next, while the queue is standing. Otherwise zero.
     pace_ms: f32,
+    /// How many were gathering or running in the last interval, on average.
+    in_service: usize,
 }
 
 impl Codel {
@@ -47,6 +49,10 @@ impl Codel {
 
     pub(super) fn limit(&self) -> Option<usize> {
         self.limit
+    }
+
+    pub(super) fn in_service(&self) -> usize {
+        self.in_service
     }
 
     /// How many of a queue that is still growing should be dropped.
@@ -107,6 +113,7 @@ impl Codel {
             ((now_ms - interval.began_ms).max(1) as f32, interval.finished as f32);
         let queue = finished * target_ms / elapsed_ms;
         let sustainable = interval.service_ms / elapsed_ms + queue;
+        self.in_service = (interval.service_ms / elapsed_ms) as usize;
         self.limit = match self.limit {
             _ if is_cut => Some(limit_min.max(sustainable.ceil() as usize)),
             // Delay shows only when jobs end, so larger steps would overshoot.

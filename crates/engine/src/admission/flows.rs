@@ -1,6 +1,5 @@
-//! The flows, their queues, and the window that they share.
+//! The flows, and the room that they share at this worker and its journal.
 
-use std::collections::VecDeque;
 use std::mem;
 
 use leaseflow_protocol::Tenure;
@@ -8,11 +7,12 @@ use leaseflow_protocol::advice::ArgumentHash;
 use slab::Slab;
 
 use super::codel::{BACKLOG_JOBS_MAX, Codel, INTERVAL_MS};
+use super::door::{Door, Party};
 use super::quotas::{
-    Classifier, KEY_IS_FULL, MEMORY_IS_FULL, Quota, Quotas, TOO_SLOW, WORKER_IS_FULL,
+    Classifier, KEY_IS_FULL, MEMORY_IS_FULL, Quota, Quotas, STORE_IS_FULL, TOO_SLOW, WORKER_IS_FULL,
 };
+use super::room::{Bounds, Room, Sent};
 use super::values::{Account, Charge, Values};
-use super::window::Window;
 use crate::config::Config;
 use crate::ids::{JobId, Map};
 use crate::leases::Fetch;
@@ -22,6 +22,13 @@ const FLOWS_MAX: usize = 256;
 /// A workflow's quota would refuse its hot keys' requests too, though their flows have room. So it
 /// has one only once this many in a row had no such key.
 const UNMIXED_ARRIVALS_MIN: usize = 32;
+/// A flow may always have this part of the ready jobs, though a backlog of others' has them all.
+const SPARSE_SHARE: usize = 64;
+/// The usual time to gather is an average over about this many jobs, which fades in about this time.
+const ROUNDS_AVERAGED: f32 = 16.0;
+const ROUND_MEMORY_MS: f32 = 1000.0;
+/// A wait of this many times that is out of the ordinary.
+const OVERDUE_ROUNDS: f32 = 4.0;
 
 /// Each is a hash of the name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -47,19 +54,39 @@ pub(crate) struct Seat {
     entry: Tenure,
     bytes: usize,
     charge: Charge,
+    /// Put off by its waits for parties, which are no sign that its flow is too large.
     admitted_ms: u64,
     state: State,
+    /// The last party that it has waited for at the door, and whether it still does.
+    party: Option<Party>,
+    is_at_party: bool,
+    /// When it came to that party's queue, or to the journal.
+    sent: Sent,
+}
+
+impl Seat {
+    pub(crate) fn has_yet_to_wait_for(&self, party: Party) -> bool {
+        self.party < Some(party)
+    }
+
+    pub(crate) fn leave_door(&mut self, now_ms: u64) {
+        if mem::take(&mut self.is_at_party) {
+            self.admitted_ms += now_ms - self.sent.at_ms;
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum State {
-    /// Queued here, or forwarded. It counts against its flow's limit.
+    /// It waits for this worker to have room, or has been forwarded. It counts against its flow's limit.
     Waiting,
-    /// It counts against that, and the window too.
-    Started,
-    /// It waits for a slow shard or worker, so only its bytes count, and it shuts nobody out.
-    Excused,
-    /// It has run, and waits for the journal. It counts against the window alone.
+    /// It counts against that, and takes room at the journal, which it will soon need.
+    Gathering,
+    /// It has its keys, and takes room at this worker too.
+    Ready,
+    /// It waits for a party that others of its flow may not need, so only its bytes count.
+    Aside,
+    /// It has run, and takes room only at the journal.
     Committing,
     /// Its answer is known.
     Finished,
@@ -68,14 +95,10 @@ enum State {
 struct Flow {
     name: FlowName,
     codel: Codel,
-    /// Some may have ended while they waited.
-    queue: VecDeque<JobId>,
-    /// It is on the list of those that take turns.
-    is_listed: bool,
     /// Those that count against its limit, and how many of them entered at each other worker.
     jobs: usize,
     forwarded_by: Map<Tenure, usize>,
-    started: usize,
+    ready: usize,
     committing: usize,
     bytes: usize,
     account: Account,
@@ -89,8 +112,13 @@ struct Flow {
 }
 
 impl Flow {
-    fn reason(&self) -> &'static str {
-        if matches!(self.name, FlowName::Key(_)) { KEY_IS_FULL } else { WORKER_IS_FULL }
+    fn reason(&self, party: Option<Party>) -> &'static str {
+        match (party, self.name) {
+            (Some(Party::Group(_)), _) => STORE_IS_FULL,
+            (Some(Party::Peer(_)), _) => MEMORY_IS_FULL,
+            (None, FlowName::Key(_)) => KEY_IS_FULL,
+            (None, FlowName::Workflow(_)) => WORKER_IS_FULL,
+        }
     }
 
     /// Each entry worker may have its share even of a full flow, or the holder's own clients
@@ -108,19 +136,23 @@ impl Flow {
 
 pub(crate) struct Admission {
     tenure: Tenure,
-    pub window: Window,
+    door: Door,
     pub values: Values,
+    journal: Room,
+    journal_bounds: Bounds,
+    cluster_jobs_min: usize,
+    ready_max: usize,
     bytes_max: usize,
     delay_target_ms: f32,
     limit_min: usize,
     flows: Slab<Flow>,
     by_name: Map<FlowName, usize>,
-    /// The flows with jobs in their queues, in the order of their turns.
-    turns: VecDeque<usize>,
     /// The flows that have a classifier.
     flooded: Vec<usize>,
-    started: usize,
-    committing: usize,
+    ready: usize,
+    /// The jobs that take room at the journal.
+    uncommitted: usize,
+    round_ms: f32,
     bytes: usize,
     reviewed_ms: u64,
 }
@@ -129,17 +161,25 @@ impl Admission {
     pub(crate) fn new(tenure: Tenure, config: &Config) -> Self {
         Self {
             tenure,
-            window: Window::new(config),
+            door: Door::default(),
+            journal: Room::default(),
+            journal_bounds: Bounds {
+                usual: config.party_room,
+                floor: 0,
+                target_ms: config.latency_target_ms,
+            },
+            cluster_jobs_min: config.cluster_jobs_min,
+            ready_max: config.ready_jobs_max.max(1),
             values: Values::new(config.fetched_bytes_max),
             bytes_max: config.job_bytes_max,
             delay_target_ms: config.delay_target_ms as f32,
             limit_min: config.flow_jobs_min.max(1),
             flows: Slab::new(),
             by_name: Map::default(),
-            turns: VecDeque::new(),
             flooded: Vec::new(),
-            started: 0,
-            committing: 0,
+            ready: 0,
+            uncommitted: 0,
+            round_ms: 0.0,
             bytes: 0,
             reviewed_ms: 0,
         }
@@ -178,7 +218,7 @@ impl Admission {
                 flow.unmixed_arrivals = 0;
                 self.flooded.extend(flow.classifier.map(|_| index));
             }
-            return Err(flow.reason());
+            return Err(flow.reason(None));
         }
         // Half of a request's time is left for what cannot be foreseen.
         if flow.codel.expected_delay_ms(flow.jobs).max(run_delay_ms(flow.jobs))
@@ -194,7 +234,10 @@ impl Admission {
             bytes,
             charge: Charge::default(),
             admitted_ms: now_ms,
-            state: State::Excused,
+            state: State::Aside,
+            party: None,
+            is_at_party: false,
+            sent: Sent::default(),
         };
         self.set_state(&mut seat, State::Waiting);
         Ok(seat)
@@ -226,11 +269,9 @@ impl Admission {
                 let index = self.flows.insert(Flow {
                     name,
                     codel: Codel::new(now_ms),
-                    queue: VecDeque::new(),
-                    is_listed: false,
                     jobs: 0,
                     forwarded_by: Map::default(),
-                    started: 0,
+                    ready: 0,
                     committing: 0,
                     bytes: 0,
                     account: Account::default(),
@@ -261,14 +302,17 @@ impl Admission {
         }
         assert_ne!(old, State::Finished, "a job that is over is not counted again");
         let flow = &mut self.flows[seat.flow];
-        let started = |state| usize::from(state == State::Started);
-        flow.started = flow.started + started(state) - started(old);
-        self.started = self.started + started(state) - started(old);
-        let counted = |state| usize::from(matches!(state, State::Waiting | State::Started));
+        let ready = |state| usize::from(state == State::Ready);
+        flow.ready = flow.ready + ready(state) - ready(old);
+        self.ready = self.ready + ready(state) - ready(old);
+        let counted =
+            |state| usize::from(matches!(state, State::Waiting | State::Gathering | State::Ready));
         flow.jobs = flow.jobs + counted(state) - counted(old);
         let committing = |state| usize::from(state == State::Committing);
         flow.committing = flow.committing + committing(state) - committing(old);
-        self.committing = self.committing + committing(state) - committing(old);
+        let started =
+            |it| usize::from(matches!(it, State::Gathering | State::Ready | State::Committing));
+        self.uncommitted = self.uncommitted + started(state) - started(old);
         flow.codel.record_length(flow.jobs);
         if seat.entry != self.tenure && counted(state) != counted(old) {
             let jobs = flow.forwarded_by.entry(seat.entry).or_default();
@@ -276,9 +320,24 @@ impl Admission {
         }
     }
 
-    fn has_room_in_window(&self, flow: &Flow) -> bool {
-        flow.started < self.window.flow_jobs_max(self.started, self.committing)
+    /// Whether the journal and this worker have room. A flow may have as many more ready as it has
+    /// gathering, or the executors would run dry while the next ones' keys come.
+    fn has_room(&self, flow: &Flow) -> bool {
+        let free = self.ready_max.saturating_sub(self.ready);
+        flow.ready < free.max(self.ready_max.div_ceil(SPARSE_SHARE)) + flow.codel.in_service()
+            && self.journal.fits_more_than(self.uncommitted, self.journal_bounds)
             && self.values.has_room(&flow.account, &Charge::default())
+    }
+
+    /// Whether they have room for a new job, and none of its flow is waiting for that.
+    pub(crate) fn may_start(&self, seat: &Seat) -> bool {
+        !self.door.has_queue((seat.flow, None)) && self.has_room(&self.flows[seat.flow])
+    }
+
+    /// Whether a job's flow has room in bytes at `party`, and no job waiting for it.
+    pub(crate) fn is_open(&self, seat: &Seat, party: Party) -> bool {
+        !self.door.has_queue((seat.flow, Some(party)))
+            && self.values.has_room_at(&self.flows[seat.flow].account, party)
     }
 
     /// Whether a job that has started may go on to gather more.
@@ -290,59 +349,76 @@ impl Admission {
     pub(crate) fn is_in_the_way(&self, seat: &Seat) -> bool {
         let flow = &self.flows[seat.flow];
         2 * flow.bytes >= self.bytes_max.saturating_sub(self.bytes)
-            || flow.is_listed && self.values.is_in_the_way(&flow.account, &seat.charge)
+            || self.door.has_queue((seat.flow, None))
+                && self.values.is_in_the_way(&flow.account, &seat.charge)
     }
 
-    /// Notes how far a job has got with its keys.
-    pub(crate) fn record_fetch(&mut self, seat: &mut Seat, fetch: Fetch, is_late: bool) {
-        let bytes = self.flows[seat.flow].account.expect(fetch, is_late);
-        self.charge(seat, bytes);
+    /// Notes how far a job has got with its keys, and which party keeps it waiting if it is late.
+    pub(crate) fn record_fetch(&mut self, seat: &mut Seat, fetch: Fetch, party: Option<Party>) {
+        let account = &mut self.flows[seat.flow].account;
+        let bytes = account.expect(fetch, party.is_some());
+        self.values.recharge(account, &mut seat.charge, Charge { bytes, party });
     }
 
-    /// Notes that a job now keeps so much in memory, besides its request.
-    pub(crate) fn charge(&mut self, seat: &mut Seat, bytes: usize) {
-        self.values.recharge(&mut self.flows[seat.flow].account, &mut seat.charge, bytes);
+    /// Whether a job that `party` keeps waiting should give up its values, and wait at the door.
+    pub(crate) fn is_one_too_many(&self, seat: &Seat, party: Party) -> bool {
+        self.values.is_overdrawn_at(&self.flows[seat.flow].account, party)
     }
 
-    /// Takes a job's charge off its flow until it is next charged, unless too many are stranded.
-    pub(crate) fn try_strand(&mut self, seat: &mut Seat) -> bool {
-        self.values.strand(&mut self.flows[seat.flow].account, &mut seat.charge)
+    /// Notes that a job keeps nothing in memory but its request.
+    pub(crate) fn discharge(&mut self, seat: &mut Seat) {
+        let account = &mut self.flows[seat.flow].account;
+        self.values.recharge(account, &mut seat.charge, Charge::default());
     }
 
-    /// Whether a new job may start at once. If not, it is queued until [`Self::poll`] gives it.
-    pub(crate) fn try_start(&mut self, id: JobId, seat: &Seat, is_store_behind: bool) -> bool {
-        let flow = &self.flows[seat.flow];
-        if !is_store_behind && !flow.is_listed && self.has_room_in_window(flow) {
-            return true;
-        }
-        let flow = &mut self.flows[seat.flow];
-        flow.queue.push_back(id);
-        if !mem::replace(&mut flow.is_listed, true) {
-            self.turns.push_back(seat.flow);
-        }
-        false
+    /// Has a job wait at the door until [`Self::poll`] gives it, or gives the reason to refuse it.
+    pub(crate) fn queue(
+        &mut self,
+        id: JobId,
+        seat: &mut Seat,
+        party: Option<Party>,
+        now_ms: u64,
+    ) -> Result<(), &'static str> {
+        self.discharge(seat);
+        self.set_state(seat, if party.is_some() { State::Aside } else { State::Waiting });
+        (seat.party, seat.is_at_party) = (party.or(seat.party), party.is_some());
+        seat.sent.at_ms = now_ms;
+        let has_place = self.door.push((seat.flow, party), id, now_ms);
+        if has_place { Ok(()) } else { Err(self.flows[seat.flow].reason(party)) }
     }
 
     /// The next queued job that may start. It may have ended meanwhile.
-    pub(crate) fn poll(&mut self) -> Option<JobId> {
-        for _ in 0..self.turns.len() {
-            let index = self.turns.pop_front()?;
-            let has_room = self.has_room_in_window(&self.flows[index]);
-            let flow = &mut self.flows[index];
-            let next = flow.queue.pop_front_if(|_| has_room);
-            flow.is_listed = !flow.queue.is_empty();
-            self.turns.extend(flow.is_listed.then_some(index));
-            if next.is_some() {
-                return next;
-            }
+    pub(crate) fn poll(&mut self, has_room: impl Fn(Party) -> bool, now_ms: u64) -> Option<JobId> {
+        if self.door.is_empty() {
+            return None;
         }
-        None
+        let mut door = mem::take(&mut self.door);
+        let may_move = |(index, party): (usize, Option<Party>)| {
+            let flow = &self.flows[index];
+            party.is_none_or(|it| has_room(it) && self.values.has_room_at(&flow.account, it))
+                && self.has_room(flow)
+        };
+        let next = door.pop(may_move, now_ms);
+        self.door = door;
+        next
+    }
+
+    /// Whether a queued job waits for work that is ahead of it, and not for the end of a stall.
+    pub(crate) fn is_moving(&self, seat: &Seat, now_ms: u64) -> bool {
+        self.door.is_moving((seat.flow, seat.party.filter(|_| seat.is_at_party)), now_ms)
     }
 
     /// Notes that a job has begun a round of gathering.
-    pub(crate) fn start(&mut self, seat: &mut Seat) {
+    pub(crate) fn start(&mut self, seat: &mut Seat, fetch: Fetch) {
         self.flows[seat.flow].codel.record_start();
-        self.set_state(seat, State::Started);
+        seat.party = None;
+        self.set_state(seat, if fetch.awaited == 0 { State::Ready } else { State::Gathering });
+        self.record_fetch(seat, fetch, None);
+    }
+
+    /// Notes that a job has its keys.
+    pub(crate) fn make_ready(&mut self, seat: &mut Seat) {
+        self.set_state(seat, State::Ready);
     }
 
     /// A job's start tag: after the rest of its flow, and no earlier than what is running now.
@@ -355,32 +431,55 @@ impl Admission {
 
     /// Whether work that runs here is being limited, or has to queue. A worker that waits for the
     /// store runs little, and would otherwise seem to have room for others' hot keys.
-    pub(crate) fn is_full(&self) -> bool {
-        !self.turns.is_empty() || self.flooded.iter().any(|index| self.flows[*index].started > 0)
+    pub(crate) fn is_full(&self, now_ms: u64) -> bool {
+        self.door.is_crowded(now_ms) || self.flooded.iter().any(|it| self.flows[*it].ready > 0)
     }
 
-    /// Notes that a job is queued, or has been forwarded.
+    /// Notes that a job has been forwarded.
+    pub(crate) fn forward(&mut self, seat: &mut Seat) {
+        seat.party = None;
+        self.set_state(seat, State::Waiting);
+        self.discharge(seat);
+    }
+
+    /// Notes that a job takes turns with others of its flow, so that it will not commit soon.
     pub(crate) fn wait(&mut self, seat: &mut Seat) {
         self.set_state(seat, State::Waiting);
     }
 
-    /// Notes that a job's keys are slow to come.
-    pub(crate) fn excuse(&mut self, seat: &mut Seat) {
-        self.set_state(seat, State::Excused);
+    /// Notes that a job waits for something that others of its flow may not need.
+    pub(crate) fn set_aside(&mut self, seat: &mut Seat) {
+        self.set_state(seat, State::Aside);
+    }
+
+    /// Notes how long a job that has run took to gather, and how much it wrote.
+    pub(crate) fn record_run(&mut self, seat: &Seat, round_ms: u64, written_bytes: usize) {
+        self.flows[seat.flow].account.record_written(written_bytes);
+        // One that had all its keys says nothing of how long keys take to come.
+        if round_ms > 0 {
+            let round_ms = round_ms.min(self.journal_bounds.target_ms) as f32;
+            self.round_ms += (round_ms - self.round_ms) / ROUNDS_AVERAGED;
+        }
+    }
+
+    /// After how long a wait for a key is out of the ordinary, as things now are.
+    pub(crate) fn overdue_ms(&self) -> u64 {
+        (OVERDUE_ROUNDS * self.round_ms) as u64
     }
 
     /// Notes that a job has run, and would have taken `service_ms` with no other in its way.
     pub(crate) fn finish(&mut self, seat: &mut Seat, service_ms: f32, now_ms: u64) {
         let latency_ms = (now_ms - seat.admitted_ms) as f32;
         let service_ms = service_ms.min(latency_ms);
-        // An excused job was counted only for the first part of that.
-        let counted_ms = if seat.state == State::Excused {
-            service_ms.min(self.delay_target_ms)
-        } else {
-            service_ms
-        };
-        self.flows[seat.flow].codel.record_finish(latency_ms - service_ms, counted_ms);
+        self.flows[seat.flow].codel.record_finish(latency_ms - service_ms, service_ms);
         self.set_state(seat, State::Committing);
+        self.discharge(seat);
+        seat.sent = Sent { at_ms: now_ms, unanswered: self.uncommitted };
+    }
+
+    /// Notes that the journal has a job's commit.
+    pub(crate) fn record_commit(&mut self, seat: &Seat, now_ms: u64) {
+        self.journal.record_answer(seat.sent, self.journal_bounds, now_ms);
     }
 
     /// Notes that the worker that a job was forwarded to had no room for it.
@@ -393,35 +492,45 @@ impl Admission {
     /// Notes that a job has been answered.
     pub(crate) fn remove(&mut self, seat: &mut Seat) {
         self.set_state(seat, State::Finished);
-        self.charge(seat, 0);
+        self.discharge(seat);
         self.flows[seat.flow].bytes -= seat.bytes;
         self.bytes -= seat.bytes;
     }
 
+    pub(crate) fn tick(&mut self, workers: usize, elapsed_ms: u64) {
+        self.journal_bounds.floor = self.cluster_jobs_min / workers.max(1);
+        // Or it would stay high for as long as no job ends.
+        self.round_ms -= self.round_ms * (elapsed_ms as f32 / ROUND_MEMORY_MS).min(1.0);
+    }
+
     /// Gives the queued jobs to refuse, and why. Some may have ended meanwhile.
-    pub(crate) fn tick(
+    pub(crate) fn review(
         &mut self,
         is_queued: impl Fn(JobId) -> bool,
         now_ms: u64,
     ) -> Vec<(JobId, &'static str)> {
-        let mut dropped = Vec::new();
-        if now_ms < self.reviewed_ms + INTERVAL_MS {
-            return dropped;
+        let is_due = now_ms >= self.reviewed_ms + INTERVAL_MS;
+        if is_due {
+            self.reviewed_ms = now_ms;
+            self.review_limits(now_ms);
         }
-        self.reviewed_ms = now_ms;
+        let flows = &self.flows;
+        let excess = |it| flows.get(it).filter(|_| is_due).map_or(0, |it| it.codel.excess(it.jobs));
+        // A few callers that each wait for their answer make a queue that never shrinks.
+        let standing = (self.delay_target_ms as u64, self.limit_min.min(self.journal_bounds.floor));
+        let dropped = self.door.review(is_queued, excess, standing, now_ms);
+        dropped.into_iter().map(|(job, (it, party))| (job, flows[it].reason(party))).collect()
+    }
+
+    fn review_limits(&mut self, now_ms: u64) {
         let limited = self.flows.iter().filter(|(_, flow)| flow.codel.limit().is_some()).count();
         // They share the floor, or their floors alone would make a long queue.
         let limit_min = self.limit_min.div_ceil(limited.max(1));
         self.flows.retain(|_, flow| {
-            while flow.queue.pop_front_if(|id| !is_queued(*id)).is_some() {}
             flow.forwarded_by.retain(|_, jobs| *jobs > 0);
             flow.codel.review(flow.jobs, self.delay_target_ms, limit_min, now_ms);
-            let (kept, reason) =
-                (flow.queue.len().saturating_sub(flow.codel.excess(flow.jobs)), flow.reason());
-            dropped.extend(flow.queue.drain(kept..).map(|job| (job, reason)));
             flow.classifier.take_if(|_| flow.codel.limit().is_none());
-            let is_over =
-                mem::replace(&mut flow.is_idle, true) && flow.bytes == 0 && !flow.is_listed;
+            let is_over = mem::replace(&mut flow.is_idle, true) && flow.bytes == 0;
             if is_over {
                 self.by_name.remove(&flow.name);
             }
@@ -429,7 +538,6 @@ impl Admission {
         });
         self.flooded
             .retain(|index| self.flows.get(*index).is_some_and(|flow| flow.classifier.is_some()));
-        dropped
     }
 
     /// The room for requests that enter at this worker, in place of what is left of the last.

@@ -13,6 +13,7 @@ use crate::submission::workflow_hash;
 
 pub(super) const WORKER_IS_FULL: &str = "this worker cannot keep up; slow down";
 pub(super) const KEY_IS_FULL: &str = "one of its keys has more work than it can do; slow down";
+pub(super) const STORE_IS_FULL: &str = "the store cannot keep up; slow down";
 pub(super) const MEMORY_IS_FULL: &str = "too many requests are in progress; try again shortly";
 pub(crate) const TOO_SLOW: &str = "it would not run in the time allowed; try again shortly";
 

@@ -1,38 +1,47 @@
-//! The bytes of the values that started jobs fetch.
+//! Room in bytes: the values that started jobs fetch and write.
 //!
-//! The window counts jobs, but one job may fetch megabytes, which cannot be evicted until it has run,
-//! and are journaled when they are. So each is charged for what it has and for what it still expects,
-//! and a flow starts no more while its charges pass what is free. A job that has started is never
-//! held back for this, so none waits for another while it has keys.
+//! One job may fetch megabytes, which cannot be evicted until it has run, and are journaled when they
+//! are. It may write as much. So each is charged for what it has, for what it still expects, and for
+//! what its flow's jobs write. A flow starts no more while its charges pass what is free. A job that
+//! has started is never held back for this, so none waits for another while it has keys.
 //!
-//! A job is *stranded* while it waits for a lost group or a worker that does not answer. Those are
-//! charged to an allowance of their own while it lasts, so that they hold up no others of their flow.
+//! The charge of a job that is kept waiting moves to the party that it waits for. There it holds
+//! back only those jobs of its flow that need the same party.
 
+use super::door::Party;
+use crate::ids::Map;
 use crate::leases::Fetch;
 
-/// What a flow may be charged whatever the others have, as a part of the whole.
+/// What an account may be charged whatever the others have, as a part of the whole.
 const SPARSE_SHARE: usize = 32;
-/// Stranded jobs may have this many times the whole, besides.
-const STRANDED_MULTIPLE: usize = 4;
+/// A job may find out whom it waits for only once it has started. So when the charges come to this
+/// many times the whole, those that are kept waiting go back to the door.
+const PARTIES_MULTIPLE: usize = 4;
 /// A value is taken to be this large until its flow has fetched some.
 const UNSEEN_VALUE_BYTES: usize = 8 << 10;
 /// So is each of a job's beyond this many, at least, since a wrong guess about those costs most.
 const USUAL_KEYS_MAX: usize = 8;
+/// Until one of a flow's jobs has run, each is taken to write this much to each of those keys.
+const UNSEEN_WRITE_BYTES: usize = 32 << 10;
 /// A flow's usual size is an average over about this many jobs.
 const JOBS_AVERAGED: usize = 8;
 
 /// One job's.
 #[derive(Debug, Default)]
 pub(super) struct Charge {
-    bytes: usize,
-    stranded_bytes: usize,
+    pub bytes: usize,
+    pub party: Option<Party>,
 }
 
 /// One flow's.
 #[derive(Default)]
 pub(super) struct Account {
     bytes: usize,
+    /// Besides those. None is zero.
+    by_party: Map<Party, usize>,
     usual_value_bytes: Option<usize>,
+    /// By one job. It rises at once, and falls by degrees.
+    usual_written_bytes: Option<usize>,
 }
 
 impl Account {
@@ -44,13 +53,27 @@ impl Account {
             self.usual_value_bytes = Some((usual * (JOBS_AVERAGED - 1) + seen) / JOBS_AVERAGED);
         }
         let if_wide = awaited.saturating_sub(USUAL_KEYS_MAX) * UNSEEN_VALUE_BYTES;
+        let if_unseen = || (keys + awaited).saturating_sub(USUAL_KEYS_MAX) * UNSEEN_WRITE_BYTES;
+        let written = if is_late { 0 } else { self.usual_written_bytes.unwrap_or_else(if_unseen) };
         bytes
+            + written
             + match (self.usual_value_bytes, is_late) {
                 (Some(usual), true) => awaited * usual,
                 (Some(usual), false) => if_wide.max(awaited * usual),
                 (None, true) => if_wide,
                 (None, false) => awaited * UNSEEN_VALUE_BYTES,
             }
+    }
+
+    pub(super) fn record_written(&mut self, bytes: usize) {
+        let faded = self.usual_written_bytes.unwrap_or(0) * (JOBS_AVERAGED - 1) / JOBS_AVERAGED;
+        self.usual_written_bytes = Some(faded.max(bytes));
+    }
+
+    fn change(&mut self, party: Option<Party>, change: impl Fn(usize) -> usize) {
+        let Some(party) = party else { return self.bytes = change(self.bytes) };
+        let bytes = change(self.by_party.remove(&party).unwrap_or(0));
+        self.by_party.extend((bytes > 0).then_some((party, bytes)));
     }
 }
 
@@ -59,7 +82,6 @@ impl Account {
 pub(crate) struct Values {
     bytes_max: usize,
     bytes: usize,
-    stranded_bytes: usize,
     /// What is not written back. It counts too, or evictions would fill the journal for everybody.
     pub journal_bytes: usize,
 }
@@ -69,32 +91,33 @@ impl Values {
         Self { bytes_max, ..Self::default() }
     }
 
+    fn fits(&self, bytes: usize, own_bytes: usize) -> bool {
+        let free = self.bytes_max.saturating_sub(self.bytes - own_bytes + self.journal_bytes);
+        bytes <= free.max(self.bytes_max / SPARSE_SHARE)
+    }
+
     /// For a job that is charged `own` already.
     pub(super) fn has_room(&self, account: &Account, own: &Charge) -> bool {
-        let free = self.bytes_max.saturating_sub(self.bytes - own.bytes + self.journal_bytes);
-        account.bytes - own.bytes <= free.max(self.bytes_max / SPARSE_SHARE)
+        let own_bytes = if own.party.is_none() { own.bytes } else { 0 };
+        self.fits(account.bytes - own_bytes, own_bytes)
+    }
+
+    pub(super) fn has_room_at(&self, account: &Account, party: Party) -> bool {
+        account.by_party.get(&party).is_none_or(|bytes| self.fits(*bytes, 0))
+    }
+
+    pub(super) fn is_overdrawn_at(&self, account: &Account, party: Party) -> bool {
+        self.bytes > PARTIES_MULTIPLE * self.bytes_max && !self.has_room_at(account, party)
     }
 
     pub(super) fn is_in_the_way(&self, account: &Account, charge: &Charge) -> bool {
         charge.bytes > 0 && !self.has_room(account, &Charge::default())
     }
 
-    pub(super) fn recharge(&mut self, account: &mut Account, charge: &mut Charge, bytes: usize) {
-        account.bytes = account.bytes + bytes - charge.bytes;
-        self.bytes = self.bytes + bytes - charge.bytes;
-        self.stranded_bytes -= charge.stranded_bytes;
-        *charge = Charge { bytes, stranded_bytes: 0 };
-    }
-
-    /// Moves a charge from its flow to the stranded jobs' allowance. Says whether it fitted.
-    pub(super) fn strand(&mut self, account: &mut Account, charge: &mut Charge) -> bool {
-        let fits = self.stranded_bytes + charge.bytes <= STRANDED_MULTIPLE * self.bytes_max;
-        if fits {
-            let bytes = charge.bytes + charge.stranded_bytes;
-            self.recharge(account, charge, 0);
-            charge.stranded_bytes = bytes;
-            self.stranded_bytes += bytes;
-        }
-        fits
+    pub(super) fn recharge(&mut self, account: &mut Account, charge: &mut Charge, new: Charge) {
+        account.change(charge.party, |bytes| bytes - charge.bytes);
+        account.change(new.party, |bytes| bytes + new.bytes);
+        self.bytes = self.bytes + new.bytes - charge.bytes;
+        *charge = new;
     }
 }

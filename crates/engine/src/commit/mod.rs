@@ -61,12 +61,10 @@ impl Commit {
         self.journal.undurable_bytes() + self.write_back.tail.bytes()
     }
 
-    /// Whether more work would only wait for the store, or make recovery long. What waits for a
+    /// Whether more work would only wait for the journal, or make recovery long. What waits for a
     /// stuck group has a bound of its own, or it would hold up work that does not need that group.
     pub(crate) fn is_behind(&self) -> bool {
-        self.journal.is_full()
-            || self.write_back.is_in_debt()
-            || self.bytes() >= self.bytes_max + self.write_back.excused_bytes()
+        self.journal.is_full() || self.bytes() >= self.bytes_max + self.write_back.excused_bytes()
     }
 
     /// Whether even jobs that have started must wait. Write-back needs no job, so that ends when

@@ -8,7 +8,7 @@
 //! phase.
 //!
 //! A commit does not wait for this, so an overload could leave a group with far more than it can apply.
-//! So a group that is slow to answer may be owed only what it has lately taken, and a small floor.
+//! So each group has [room](crate::admission) for what it takes in about a second.
 //!
 //! - Only durable after-images come here (rule 5).
 //! - [`WriteBack::through`] never falls, and passes an entry only when the store has acknowledged
@@ -16,7 +16,7 @@
 //!   unless it has been [carried](super::tail) forward.
 
 use std::cmp::min;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::mem;
 
 use leaseflow_protocol::store::{
@@ -26,6 +26,7 @@ use leaseflow_protocol::{AfterImage, Key, Packer, Tenure, prefetch};
 
 use super::batch::{Batch, image_bytes};
 use super::tail::Tail;
+use crate::admission::{Bounds, Room, Sent};
 use crate::calls::{CallId, RetriedCalls};
 use crate::config::{Config, TICK_MS};
 use crate::ids::Map;
@@ -42,15 +43,10 @@ const INTERVAL_MS: u64 = 50;
 const INTERVAL_BYTES_MIN: usize = 64 << 10;
 /// A group is stuck, and not just behind or failing over, once it has taken no call for this long.
 const STUCK_MS: u64 = 2000;
-/// A group is slow while a call has waited this long.
-const SLOW_MS: u64 = 250;
-/// It may then be owed what it has taken in about this time,
-const DEBT_MS: f32 = 1000.0;
-/// and by all workers together, this part of one journal's bound.
-const DEBT_FLOOR_SHARE: usize = 8;
-/// Debts hold back all work, so they count only if they are to this part of the groups. Fewer are
-/// sick or failing over, and most work does not need them.
-const CREDITORS_SHARE_MIN: usize = 8;
+/// A group has room for what it takes in this time,
+const TARGET_MS: u64 = 1000;
+/// and from all workers together, for this part of one journal's bound.
+const FLOOR_SHARE: usize = 8;
 
 /// What waits to go to one group.
 #[derive(Default)]
@@ -69,8 +65,9 @@ struct Outbox {
     /// When it last acknowledged a call, or had none. A new group has no such time yet.
     heard_ms: Option<u64>,
     is_stuck: bool,
-    /// What it has acknowledged, which counts for less as it ages.
-    taken_bytes: f32,
+    /// The part of `lacked_bytes` that is in calls.
+    called_bytes: usize,
+    room: Room,
     /// The group that it was split from, which has its after-images up to this entry.
     parent: Option<(RecordGroup, Sequence)>,
 }
@@ -94,7 +91,7 @@ pub(crate) struct WriteBack {
     outboxes: Vec<Outbox>,
     calls: RetriedCalls,
     /// The oldest entry that each unacknowledged call stands for, the call's size, and when it was queued.
-    unacknowledged: BTreeMap<CallId, (Sequence, usize, u64)>,
+    unacknowledged: BTreeMap<CallId, (Sequence, usize, Sent)>,
     /// The oldest entry that each group may lack some of.
     lacked: Vec<Sequence>,
     through: Sequence,
@@ -103,9 +100,7 @@ pub(crate) struct WriteBack {
     /// A write-back has failed since `through` last moved.
     is_failing: bool,
     stuck_bytes: usize,
-    debt_floor_bytes: usize,
-    /// Whether enough groups are owed too much.
-    is_in_debt: bool,
+    bounds: Bounds,
     ticked_ms: u64,
     pub(super) tail: Tail,
 }
@@ -126,8 +121,7 @@ impl WriteBack {
             awaited: Sequence::default(),
             is_failing: false,
             stuck_bytes: 0,
-            debt_floor_bytes: 0,
-            is_in_debt: false,
+            bounds: Bounds::default(),
             ticked_ms: 0,
             tail: Tail::default(),
         }
@@ -266,10 +260,12 @@ impl WriteBack {
         let images = outbox.images.packed();
         outbox.images.clear();
         let bytes = mem::take(&mut outbox.bytes);
+        outbox.called_bytes += bytes;
+        let sent = Sent { unanswered: outbox.called_bytes, at_ms: self.ticked_ms };
         let request =
             Request::Records(self.groups.shard_of(group), RecordRequest::WriteBack(images));
         let call = self.calls.push_for(Some(group), request);
-        self.unacknowledged.insert(call, (oldest, bytes, self.ticked_ms));
+        self.unacknowledged.insert(call, (oldest, bytes, sent));
     }
 
     fn find_stuck(&mut self, now_ms: u64) {
@@ -288,28 +284,15 @@ impl WriteBack {
     }
 
     pub(crate) fn tick(&mut self, workers: usize, now_ms: u64) {
-        let elapsed_ms = now_ms - mem::replace(&mut self.ticked_ms, now_ms);
-        let kept = (-(elapsed_ms as f32) / DEBT_MS).exp();
-        self.outboxes.iter_mut().for_each(|outbox| outbox.taken_bytes *= kept);
-        self.debt_floor_bytes = self.backlog_bytes_max / DEBT_FLOOR_SHARE / workers.max(1);
-        self.review_debts();
+        self.ticked_ms = now_ms;
+        let floor = self.backlog_bytes_max / FLOOR_SHARE / workers.max(1);
+        self.bounds = Bounds { usual: CALL_BYTES_MAX, floor, target_ms: TARGET_MS };
     }
 
-    fn review_debts(&mut self) {
-        let late =
-            self.unacknowledged.iter().filter(|(_, (.., ms))| self.ticked_ms >= ms + SLOW_MS);
-        let is_creditor = |group: &RecordGroup| {
-            let outbox = &self.outboxes[usize::from(group.0)];
-            let bytes_max = outbox.taken_bytes as usize + self.debt_floor_bytes;
-            !outbox.is_stuck && outbox.lacked_bytes > bytes_max
-        };
-        let creditors: BTreeSet<_> =
-            late.flat_map(|(call, _)| call.group).filter(is_creditor).collect();
-        self.is_in_debt = creditors.len() * CREDITORS_SHARE_MIN >= self.outboxes.len();
-    }
-
-    pub(super) fn is_in_debt(&self) -> bool {
-        self.is_in_debt
+    /// Whether more may be written for `group`. What waits for a stuck one has a bound of its own.
+    pub(crate) fn has_room(&self, group: RecordGroup) -> bool {
+        let Outbox { room, called_bytes, is_stuck, .. } = &self.outboxes[usize::from(group.0)];
+        *is_stuck || room.fits_more_than(*called_bytes, self.bounds)
     }
 
     /// Queues what has waited long enough.
@@ -346,14 +329,13 @@ impl WriteBack {
         self.calls.finish(call, succeeded, now_ms);
         self.is_failing |= !succeeded && self.unacknowledged.contains_key(&call);
         if succeeded
-            && let Some(((_, bytes, _), group)) = self.unacknowledged.remove(&call).zip(call.group)
+            && let Some(((_, bytes, sent), group)) =
+                self.unacknowledged.remove(&call).zip(call.group)
         {
-            let outbox = self.outbox(group);
+            let outbox = &mut self.outboxes[usize::from(group.0)];
             (outbox.lacked_bytes, outbox.heard_ms) = (outbox.lacked_bytes - bytes, Some(now_ms));
-            outbox.taken_bytes += bytes as f32;
-            if self.is_in_debt {
-                self.review_debts();
-            }
+            outbox.called_bytes -= bytes;
+            outbox.room.record_answer(sent, self.bounds, now_ms);
             self.advance(now_ms);
         }
     }

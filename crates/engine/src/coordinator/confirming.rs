@@ -25,8 +25,8 @@ const HOLD_MS_MAX: u64 = 2000;
 impl Coordinator {
     pub(super) fn ask_for_confirmations(&mut self) {
         for (id, nonce) in self.scheduler.held.take_untold() {
-            // Or a few whose clients have gone would fill the window, and hold up other keys.
-            self.admission.excuse(&mut self.jobs[id].seat);
+            // Or a few whose clients have gone would take this worker's room, and hold up other keys.
+            self.admission.set_aside(&mut self.jobs[id].seat);
             let origin = mem::replace(&mut self.jobs[id].origin, Origin::Nobody);
             self.reply(origin, Answer::Held(nonce));
         }
@@ -41,8 +41,8 @@ impl Coordinator {
         self.jobs[id].origin = origin;
     }
 
-    /// Jobs that wait for a held batch, or for a job that does, would fill the window meanwhile.
-    pub(super) fn excuse_those_behind_held(&mut self) {
+    /// Jobs that wait for a held batch, or for a job that does, would take this worker's room.
+    pub(super) fn set_aside_those_behind_held(&mut self) {
         if self.scheduler.held.is_empty() {
             return;
         }
@@ -54,7 +54,7 @@ impl Coordinator {
             let lines = || leases.keys_of(id).filter(|key| key.is_writable).map(|key| key.line);
             if self.scheduler.held.blocks(leases, id) || lines().any(|it| promised.contains(&it)) {
                 promised.extend(lines());
-                self.admission.excuse(&mut job.seat);
+                self.admission.set_aside(&mut job.seat);
             }
         }
     }

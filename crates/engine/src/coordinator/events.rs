@@ -59,7 +59,6 @@ impl Coordinator {
         cx.peers.handle_view(&view, cx.now_ms);
         cx.health.cuts.forget_ended(&view);
         self.access.handle_view(view.tokens_revision);
-        self.admission.window.share_among(view.live().count());
         self.leases.handle_view(&view);
         self.review_forwards();
     }
@@ -305,7 +304,7 @@ impl Coordinator {
         self.review_time_readings();
         self.review_admission();
         self.review_placement();
-        self.cx.peers.tick(&self.cx.view, self.admission.window.overdue_ms(), now_ms);
+        self.cx.peers.tick(&self.cx.view, self.admission.overdue_ms(), now_ms);
         let journal_ms = self.cx.commit.journal.stalled_since_ms();
         self.cx.health.trials.tick(&self.cx.peers.silent(), journal_ms, now_ms);
         self.scheduler.tick(now_ms);

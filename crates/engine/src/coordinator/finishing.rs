@@ -25,8 +25,6 @@ pub(super) const LAST_SHARE: u32 = 4;
 const LAGS_MIN: u64 = 2;
 /// How often deadlines are looked at.
 const REVIEW_INTERVAL_MS: u64 = 40;
-const TOO_MANY_STRANDED: &str =
-    "too many requests wait for a group of the store that is out of reach; try again later";
 
 impl Coordinator {
     pub(super) fn take_back(&mut self, part: Part) {
@@ -43,12 +41,18 @@ impl Coordinator {
     pub(super) fn commit(&mut self, part: Part, run_ms: f32) {
         let entry = self.cx.commit.journal.open_sequence();
         let mut unfinished = Vec::new();
+        let is_large = self.is_large(&part);
         self.watch_keys_of(&part);
         part.runs.iter().for_each(|run| self.leases.prefetch_keys_of(run.job));
         for run in part.runs {
             self.jobs[run.job].stopwatch.record_run(part.began_us, self.cx.clock_us);
             match run.end {
-                RunEnd::Answered(answer) => self.hold_answer(run.job, answer, run_ms),
+                RunEnd::Answered(answer) => {
+                    let own = if is_large { &part.cell_indexes[run.cells] } else { &[] };
+                    let written_bytes =
+                        own.iter().map(|it| part.cells[*it].bytes_per_write()).sum();
+                    self.hold_answer(run.job, answer, run_ms, written_bytes);
+                }
                 end => {
                     // The keys that it wants may be named after its new `tx.now`.
                     let submission = &mut self.jobs[run.job].task.submission;
@@ -78,10 +82,10 @@ impl Coordinator {
         }
     }
 
-    fn hold_answer(&mut self, id: JobId, answer: Answer, run_ms: f32) {
+    fn hold_answer(&mut self, id: JobId, answer: Answer, run_ms: f32, written_bytes: usize) {
         let (job, cx) = (&mut self.jobs[id], &mut self.cx);
-        let (began_ms, round_ms) = self.leases.round(id);
-        self.admission.window.record_round(began_ms, round_ms);
+        let (_, round_ms) = self.leases.round(id);
+        self.admission.record_run(&job.seat, round_ms, written_bytes);
         self.admission.finish(&mut job.seat, round_ms as f32 + run_ms, cx.now_ms);
         self.leases.record_uses(cx, id, &job.task);
         job.crossed_workers |= self.leases.let_go(id);
@@ -89,7 +93,6 @@ impl Coordinator {
         cx.stats.count(Counter::Finished);
         cx.stats.add(Counter::FinishedLocally, usize::from(!job.crossed_workers));
         job.answer_bytes = answer_bytes(&answer) as u32;
-        self.admission.charge(&mut job.seat, 0);
         self.scheduler.answer_bytes += job.answer_bytes as usize;
         job.phase = Phase::Committing(answer);
         job.stopwatch.begin(Lap::Commit, cx.clock_us);
@@ -104,7 +107,7 @@ impl Coordinator {
         let Phase::Committing(mut answer) = mem::replace(&mut job.phase, Phase::Queued) else {
             unreachable!("a job that waits for the journal has run");
         };
-        self.admission.window.record_commit();
+        self.admission.record_commit(&job.seat, self.cx.now_ms);
         // Another copy may be at a worker whose older code takes these arguments.
         if let Answer::Refused(Problem { code: Code::InvalidArguments | Code::TooLarge, message }) =
             &answer
@@ -185,20 +188,6 @@ impl Coordinator {
                 self.give_up(id, problem.code, &problem.message);
                 continue;
             }
-            if matches!(stage, Some(Stage::Gathering { .. })) {
-                let is_late = self.admission.window.is_straggler(self.leases.round(id).0, now_ms);
-                let fetch = self.leases.fetch_of(id);
-                self.admission.record_fetch(&mut self.jobs[id].seat, fetch, is_late);
-                self.suspect_recovery(id);
-                let needs_lost_group = self.awaits_lost_group(id);
-                let is_one_too_many = (needs_lost_group || self.awaits_late_holder(id))
-                    && !self.admission.try_strand(&mut self.jobs[id].seat);
-                if is_one_too_many && needs_lost_group && !self.should_divert(id) {
-                    self.give_up(id, Code::Unavailable, TOO_MANY_STRANDED);
-                    continue;
-                }
-            }
-            let job = &self.jobs[id];
             match (&job.phase, stage) {
                 (_, Some(Stage::Running)) => {}
                 _ if now_ms >= job.deadline_ms => self.time_out(id),
@@ -208,23 +197,15 @@ impl Coordinator {
                     self.give_up(id, Code::Overloaded, TOO_SLOW);
                 }
                 (_, Some(Stage::Gathering { .. })) if self.should_divert(id) => self.divert(id),
-                // Otherwise a slow shard or a lost worker would leave the executors idle behind it.
-                (_, Some(Stage::Gathering { .. }))
-                    if self.admission.window.is_straggler(self.leases.round(id).0, now_ms) =>
-                {
-                    let job = &mut self.jobs[id];
-                    // One that has missed before may be taking turns with others, which is a queue.
-                    if job.task.discovered.is_empty() {
-                        self.admission.excuse(&mut job.seat);
-                    } else {
-                        self.admission.wait(&mut job.seat);
-                    }
+                (_, Some(Stage::Gathering { .. })) => {
+                    self.suspect_recovery(id);
+                    self.review_gathering(id);
                 }
                 (Phase::Forwarded { .. }, _) => self.review_forward(id),
                 _ => {}
             }
         }
-        self.excuse_those_behind_held();
+        self.set_aside_those_behind_held();
         let bearers = self.jobs.values().filter_map(|job| job.task.submission.bearer.as_ref());
         let enforced = self.access.enforced();
         self.access.review(bearers);
@@ -242,7 +223,7 @@ impl Coordinator {
         if journal.is_full() && self.stall().is_none() {
             return is_late || left_ms < LAGS_MIN * journal.lag_ms(now_ms);
         }
-        is_late && matches!(job.phase, Phase::Queued) && self.admission.window.is_committing()
+        is_late && matches!(job.phase, Phase::Queued) && self.admission.is_moving(&job.seat, now_ms)
     }
 
     /// A new view may show that the worker which has a job has ended.

@@ -8,8 +8,8 @@
 //!        forward ◀┘   └──────── it missed a key ────────┘
 //! ```
 //!
-//! [`events`] takes what the shell reports, [`routing`] brings a job to its keys, and [`finishing`]
-//! takes it from its run to its answer. [`watching`] keeps `health` informed.
+//! [`events`] takes what the shell reports, [`routing`] brings a job to its keys once [`starting`]
+//! finds room, and [`finishing`] takes it from its run to its answer. [`watching`] keeps `health` informed.
 
 mod access;
 mod advising;
@@ -20,6 +20,7 @@ mod finishing;
 mod parking;
 mod reading_time;
 mod routing;
+mod starting;
 mod state;
 mod subscribing;
 mod watching;

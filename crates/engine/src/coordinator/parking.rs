@@ -28,10 +28,14 @@ impl Coordinator {
         }
     }
 
+    pub(super) fn is_large(&self, part: &Part) -> bool {
+        part.journaled_bytes > self.cx.config.entry_bytes_max / LARGE_SHARE
+    }
+
     /// A job that is slow to run would be too late each time that it was tried, so it goes straight in.
     fn should_park(&self, part: &Part) -> bool {
         let took_ms = self.cx.now_ms - part.began_ms;
-        part.journaled_bytes > self.cx.config.entry_bytes_max / LARGE_SHARE
+        self.is_large(part)
             && (self.cx.commit.journal.is_full() || !self.parked.is_empty())
             && self.scheduler.is_alone(part)
             && part.runs.iter().all(|run| {

@@ -57,8 +57,8 @@ impl Coordinator {
         }
         job.crossed_workers |= self.leases.let_go(id);
         (job.phase, job.has_turn) = (Phase::AwaitingTime, false);
-        self.admission.charge(&mut job.seat, 0);
-        self.admission.excuse(&mut job.seat);
+        self.admission.discharge(&mut job.seat);
+        self.admission.set_aside(&mut job.seat);
         self.cx.time_readings.waiting.push(id);
     }
 

@@ -8,17 +8,18 @@ use leaseflow_protocol::advice::ArgumentHash;
 use leaseflow_protocol::expiry::ClockLag;
 use leaseflow_protocol::request::{Answer, Code, Nonce, Operation};
 use leaseflow_protocol::version::ClusterVersion;
-use leaseflow_protocol::{Key, Space, Tenure};
+use leaseflow_protocol::{Space, Tenure};
 
 use super::confirming::UNCONFIRMED;
+use super::starting::is_optional;
 use super::state::Coordinator;
-use crate::admission::{Arrival, Seat};
+use crate::admission::{Arrival, Party, Seat};
 use crate::command::Command::{Client, QueryWithId};
 use crate::ids::{JobId, Set, Ticket};
 use crate::leases::{GatherRequest, Stage};
 use crate::peers::{Message, Task};
 use crate::placement::{HottestKey, Weight};
-use crate::scheduler::{Job, Jobs, Origin, Phase};
+use crate::scheduler::{Job, Origin, Phase};
 use crate::stages::{Lap, Stopwatch};
 use crate::stats::Counter;
 use crate::submission::Submission;
@@ -38,8 +39,6 @@ const PATIENCE_MS_MAX: u64 = 1280;
 const SPARE_KEYS_MAX: usize = 4;
 /// A job that is only finding more keys goes behind those that wait, once its runs have taken this long.
 const TURN_MS_MAX: f32 = 20.0;
-/// The store is behind when it owes this many keys for each job of the window.
-const CLAIMS_PER_JOB_MAX: usize = 8;
 
 impl Coordinator {
     pub(crate) fn handle_request(&mut self, ticket: Ticket, mut submission: Arc<Submission>) {
@@ -232,29 +231,29 @@ impl Coordinator {
             let message = "the store's group for one of its keys is out of reach; try again later";
             return self.give_up(id, Code::Unavailable, message);
         }
-        let is_store_behind = self.is_store_behind();
-        let job = &mut self.jobs[id];
-        // One that declares no keys has started before anything is known of what it will fetch.
-        job.has_turn = job.has_turn && self.admission.has_room_for_values(&job.seat);
-        if only.is_some() {
-            job.has_turn = false;
-            self.admission.excuse(&mut job.seat);
-        } else if job.has_turn || self.admission.try_start(id, &job.seat, is_store_behind) {
-            job.has_turn = true;
-            self.admission.start(&mut job.seat);
-        } else {
-            self.cx.stats.count(Counter::Queued);
-            job.crossed_workers |= self.leases.let_go(id);
-            job.phase = Phase::Queued;
-            self.admission.charge(&mut job.seat, 0);
-            return self.admission.wait(&mut job.seat);
+        if only.is_none() {
+            let job = &self.jobs[id];
+            // One that declares no keys has started before anything is known of what it will fetch.
+            let has_turn = job.has_turn && self.admission.has_room_for_values(&job.seat);
+            // Others wait for one that reserves, and it would lose its place among them.
+            let party = if has_turn && job.reserves { None } else { self.first_full_party(id) };
+            let may_start = || !cx.commit.is_behind() && self.admission.may_start(&job.seat);
+            if party.is_some() || !has_turn && !may_start() {
+                return self.queue(id, party);
+            }
         }
-        job.phase = Phase::Started;
+        let job = &mut self.jobs[id];
+        (job.phase, job.has_turn) = (Phase::Started, only.is_none());
         job.stopwatch.begin(Lap::Gather, self.cx.clock_us);
         let wanted =
             GatherRequest { task: &job.task, only, hottest: weight, patience_ms: job.patience_ms };
         self.leases.gather(&mut self.cx, id, wanted);
-        self.admission.record_fetch(&mut job.seat, self.leases.fetch_of(id), only.is_some());
+        self.admission.start(&mut job.seat, self.leases.fetch_of(id));
+        if let Some(HottestKey { home, .. }) = hottest.as_ref().filter(|_| only.is_some()) {
+            let (fetch, party) = (self.leases.fetch_of(id), Party::Peer(*home));
+            self.admission.record_fetch(&mut job.seat, fetch, Some(party));
+            self.admission.set_aside(&mut job.seat);
+        }
         if job.reserves {
             self.schedule(id);
         }
@@ -267,6 +266,9 @@ impl Coordinator {
     }
 
     fn forward_to_home(&mut self, id: JobId, HottestKey { key, home, weight }: &HottestKey) {
+        if self.is_full(id, Party::Peer(*home)) {
+            return self.queue(id, Some(Party::Peer(*home)));
+        }
         let (task, cx) = (&self.jobs[id].task, &mut self.cx);
         let was_found = task.hops == 0 && !task.discovered.is_empty();
         // A counter's work will run here once that is split, as will that of a key that comes back.
@@ -282,7 +284,7 @@ impl Coordinator {
         let (task, cx) = (&self.jobs[id].task, &self.cx);
         let home = cx.placement.habits.home_of(task.submission.workflow, cx.now_ms)?;
         let is_new = task.hops == 0 && task.restarts == 0 && task.discovered.is_empty();
-        (is_new && !cx.view.has_ended(home) && !cx.peers.is_silent(home)).then_some(home)
+        (is_new && !cx.view.has_ended(home) && cx.peers.has_room(home)).then_some(home)
     }
 
     fn schedule(&mut self, id: JobId) {
@@ -292,50 +294,15 @@ impl Coordinator {
         self.scheduler.push(id, job);
     }
 
-    fn is_store_behind(&self) -> bool {
-        self.cx.commit.is_behind()
-            || self.leases.claim_backlog() >= CLAIMS_PER_JOB_MAX * self.cx.config.window_jobs
-    }
-
-    /// Starts the queued jobs that there is now room for. Their keys may have moved meanwhile.
-    pub(super) fn start_queued(&mut self) {
-        self.admission.values.journal_bytes = self.cx.commit.bytes();
-        while !self.is_store_behind()
-            && let Some(id) = self.admission.poll()
-        {
-            if let Some(job) =
-                self.jobs.get_mut(id).filter(|job| matches!(job.phase, Phase::Queued))
-            {
-                job.has_turn = true;
-                self.route(id);
-            }
-        }
-    }
-
-    pub(super) fn review_admission(&mut self) {
-        let is_queued =
-            |jobs: &Jobs, id| jobs.get(id).is_some_and(|job| matches!(job.phase, Phase::Queued));
-        self.admission.window.tick(self.cx.now_ms - self.ticked_ms);
-        for (id, reason) in self.admission.tick(|id| is_queued(&self.jobs, id), self.cx.now_ms) {
-            if is_queued(&self.jobs, id) {
-                self.cx.stats.count(Counter::Overloaded);
-                self.give_up(id, Code::Overloaded, reason);
-            }
-        }
-        if self.admission.is_full() {
-            self.cx.placement.loads.record_full(self.cx.now_ms);
-        }
-    }
-
     pub(super) fn handle_gathered(&mut self, id: JobId) {
         let Some(job) = self.jobs.get_mut(id).filter(|job| matches!(job.phase, Phase::Started))
         else {
             return;
         };
         job.stopwatch.begin(Lap::Other, self.cx.clock_us);
-        self.admission.start(&mut job.seat);
+        self.admission.make_ready(&mut job.seat);
         if self.leases.stage(id).is_some() {
-            self.admission.record_fetch(&mut job.seat, self.leases.fetch_of(id), false);
+            self.admission.record_fetch(&mut job.seat, self.leases.fetch_of(id), None);
         }
         self.schedule(id);
     }
@@ -347,8 +314,7 @@ impl Coordinator {
             Phase::Forwarded { to, sent_ms: cx.now_ms, is_relayed: cx.peers.is_relayed(to) };
         job.has_turn = false;
         job.stopwatch.begin(Lap::Other, cx.clock_us);
-        self.admission.wait(&mut job.seat);
-        self.admission.charge(&mut job.seat, 0);
+        self.admission.forward(&mut job.seat);
         let task = Task { hops: job.task.hops.saturating_add(1), ..job.task.clone() };
         let timeout_ms = job.deadline_ms.saturating_sub(cx.now_ms) as u32;
         let number = cx.peers.next_forward();
@@ -409,18 +375,15 @@ impl Coordinator {
         self.start_over(id);
     }
 
-    /// Whether the job waits for a key in a lost group that another run might do without: one of
-    /// a queue's, or the id that was made up for a timer.
+    /// Whether the job waits for a key in a lost group that another run might do without.
     pub(super) fn should_divert(&self, id: JobId) -> bool {
         let (job, outage) = (&self.jobs[id], self.cx.outage());
-        let is_optional = |key: &Key| match key.space() {
-            Space::Queue => true,
-            Space::Id => !job.task.submission.keys.contains(key),
-            Space::User | Space::Escrow | Space::Page => false,
-        };
         !outage.lost().is_empty()
             && job.diversions < DIVERSIONS_MAX
-            && self.leases.missing_keys(id).any(|key| outage.covers(key) && is_optional(key))
+            && self
+                .leases
+                .missing_keys(id)
+                .any(|key| outage.covers(key) && is_optional(key, &job.task))
     }
 
     /// Runs the job again without those keys. It misses any that it still needs.

@@ -66,22 +66,6 @@ impl Coordinator {
         }
     }
 
-    pub(super) fn awaits_lost_group(&self, id: JobId) -> bool {
-        let outage = self.cx.outage();
-        !outage.lost().is_empty() && self.leases.missing_keys(id).any(|key| outage.covers(key))
-    }
-
-    /// Whether a job has gathered for long, though the store is not behind with any of its keys.
-    pub(super) fn awaits_late_holder(&self, id: JobId) -> bool {
-        let Context { groups, now_ms, .. } = &self.cx;
-        let is_behind = |key| {
-            let oldest_ms = self.leases.oldest_claim_ms(groups.group_of(key));
-            oldest_ms.is_some_and(|it| *now_ms >= it + LATE_CLAIM_MS / 2)
-        };
-        *now_ms >= self.leases.round(id).0 + LATE_CLAIM_MS
-            && !self.leases.missing_keys(id).any(is_behind)
-    }
-
     pub(super) fn review_groups(&mut self) {
         let (now_ms, cx) = (self.cx.now_ms, &mut self.cx);
         for group in cx.groups.all() {

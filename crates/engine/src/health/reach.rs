@@ -138,6 +138,10 @@ impl Reach {
         self.probes.get(&tenure).is_some_and(|probe| probe.pings > 1)
     }
 
+    pub(crate) fn is_any_quiet(&self) -> bool {
+        self.probes.keys().any(|tenure| self.is_quiet(*tenure))
+    }
+
     pub(crate) fn silent(&self) -> impl Iterator<Item = Tenure> {
         self.those(|probe| probe.pings > PINGS_IGNORED_MAX)
     }

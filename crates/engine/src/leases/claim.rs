@@ -10,8 +10,9 @@ use leaseflow_protocol::store::{Claimed, RecordGroup, RecordRequest, Reply, Requ
 use leaseflow_protocol::{AfterImage, Key, Stamp, prefetch};
 
 use super::claims::{ClaimCall, Wanted};
-use super::line::AttemptState;
+use super::line::{AttemptState, Lease};
 use super::table::Leases;
+use crate::admission::{Bounds, Party};
 use crate::calls::RETRY_PAUSE_MS;
 use crate::context::Context;
 use crate::ids::LineId;
@@ -19,6 +20,8 @@ use crate::stats::Counter;
 
 /// A claim's reply carries values, and so may its request. This keeps both to a few megabytes.
 const CLAIM_KEYS_MAX: usize = 128;
+/// The cluster's floor of jobs is taken to claim this many keys each.
+const KEYS_PER_JOB: usize = 4;
 
 impl Leases {
     /// Claims a key that nothing is known about.
@@ -38,6 +41,34 @@ impl Leases {
             (terms, AttemptState::Claiming, None);
         let attempt = acquisition.attempt;
         self.claims.push(cx.groups.group_of(&self.cache[line].key), (line, Some(attempt)));
+    }
+
+    pub(super) fn tick_claims(&mut self, cx: &Context) {
+        let shares = cx.view.members.len().max(1) * cx.groups.all().len();
+        self.claims.bounds = Bounds {
+            usual: cx.config.party_room,
+            floor: KEYS_PER_JOB * cx.config.cluster_jobs_min / shares,
+            target_ms: cx.config.latency_target_ms,
+        };
+        self.claims.tick(cx.now_ms);
+    }
+
+    /// Whether `group` has room for more claims.
+    pub(crate) fn has_room(&self, group: RecordGroup) -> bool {
+        self.claims.has_room(group)
+    }
+
+    /// Who must answer next for `key` to come. `None` if it is here.
+    pub(crate) fn source_of(&self, cx: &Context, key: &Key) -> Option<Party> {
+        let cached = self.cache.find(key).map(|line| &self.cache[line]);
+        if cached.is_some_and(|cached| cached.lease != Lease::None) {
+            return None;
+        }
+        let holder = cached
+            .and_then(|cached| cached.acquisition())
+            .filter(|it| !matches!(it.state, AttemptState::Claiming | AttemptState::ToClaim { .. }))
+            .and_then(|it| it.hint.map(|(holder, _)| holder).or(it.last_known.holder));
+        Some(holder.map_or(Party::Group(cx.groups.group_of(key)), Party::Peer))
     }
 
     pub(crate) fn oldest_claim_ms(&self, group: RecordGroup) -> Option<u64> {

@@ -7,12 +7,11 @@ use std::collections::VecDeque;
 
 use leaseflow_protocol::store::{Groups, RecordGroup};
 
+use crate::admission::{Bounds, Room, Sent};
 use crate::calls::{Backoff, Pace};
 use crate::ids::{Attempt, LineId};
 
-/// A group that has not answered for this long is failing over, rather than behind.
-const STALL_MS: u64 = 100;
-/// One that has not for this long is out of reach, since a failover would have ended.
+/// A group that has not answered for this long is out of reach, since a failover would have ended.
 const CUT_OFF_MS: u64 = 2000;
 /// With nothing more to claim there, only time can end that belief.
 const CUT_OFF_MEMORY_MS: u64 = 30_000;
@@ -32,15 +31,18 @@ struct OpenCall {
     batch: Vec<Wanted>,
     /// When it was made, or the first of the failed calls that it repeats.
     since_ms: u64,
+    sent: Sent,
 }
 
 #[derive(Default)]
 struct Queue {
     unsent: VecDeque<Wanted>,
+    unsent_since_ms: Option<u64>,
     calls: VecDeque<OpenCall>,
     /// When those of `unsent` that have been in a failed call were first sent.
     failed_since_ms: Option<u64>,
     keys_in_flight: usize,
+    room: Room,
     backoff: Backoff,
     /// When the group last answered, or owed us nothing.
     heard_ms: Option<u64>,
@@ -50,15 +52,13 @@ struct Queue {
 pub(super) struct Claims {
     queues: Vec<Queue>,
     latest: u64,
-    /// Unsent and in flight, and how many of those were for stalled groups at the last tick.
-    keys: usize,
-    stalled_keys: usize,
+    pub bounds: Bounds,
 }
 
 impl Claims {
     pub(super) fn new(groups: &Groups) -> Self {
         let queues = groups.all().map(|_| Queue::default()).collect();
-        Self { queues, latest: 0, keys: 0, stalled_keys: 0 }
+        Self { queues, latest: 0, bounds: Bounds::default() }
     }
 
     /// Keys that are waiting already stay where they are.
@@ -70,9 +70,9 @@ impl Claims {
         &mut self.queues[usize::from(group.0)]
     }
 
-    /// A stalled group's keys are left out, or it would hold up work that does not need it.
-    pub(super) fn backlog(&self) -> usize {
-        self.keys.saturating_sub(self.stalled_keys)
+    pub(super) fn has_room(&self, group: RecordGroup) -> bool {
+        let Queue { room, unsent, keys_in_flight, .. } = &self.queues[usize::from(group.0)];
+        room.fits_more_than(unsent.len() + keys_in_flight, self.bounds)
     }
 
     /// The groups that have long left our claims unanswered.
@@ -97,25 +97,19 @@ impl Claims {
     }
 
     pub(super) fn tick(&mut self, now_ms: u64) {
-        self.stalled_keys = 0;
         for queue in &mut self.queues {
             let keys = queue.unsent.len() + queue.keys_in_flight;
             queue.failed_since_ms.take_if(|_| queue.unsent.is_empty());
             if keys == 0 {
                 queue.heard_ms = Some(now_ms);
             }
-            let heard_ms = *queue.heard_ms.get_or_insert(now_ms);
-            if now_ms >= heard_ms + STALL_MS {
-                self.stalled_keys += keys;
-                if now_ms >= heard_ms + CUT_OFF_MS {
-                    queue.cut_off_until_ms = now_ms + CUT_OFF_MEMORY_MS;
-                }
+            if now_ms >= *queue.heard_ms.get_or_insert(now_ms) + CUT_OFF_MS {
+                queue.cut_off_until_ms = now_ms + CUT_OFF_MEMORY_MS;
             }
         }
     }
 
     pub(super) fn push(&mut self, group: RecordGroup, wanted: Wanted) {
-        self.keys += 1;
         self.queue(group).unsent.push_back(wanted);
     }
 
@@ -127,16 +121,19 @@ impl Claims {
         pace: Pace,
         now_ms: u64,
     ) -> usize {
-        let Queue { unsent, calls, keys_in_flight, backoff, .. } = self.queue(group);
+        // With no room, no more will come to join them.
+        let is_full = !self.has_room(group) && pace.next_beat_ms(now_ms).is_none();
+        let Queue { unsent, unsent_since_ms, calls, keys_in_flight, backoff, .. } =
+            self.queue(group);
+        *unsent_since_ms = unsent_since_ms.or(Some(now_ms)).filter(|_| !unsent.is_empty());
         let is_due = unsent.len() >= keys_max
+            || is_full
             || pace.is_due(now_ms, unsent.len(), calls.len(), *keys_in_flight);
         if is_due && backoff.allows(now_ms) { unsent.len().min(keys_max) } else { 0 }
     }
 
     pub(super) fn pop(&mut self, group: RecordGroup) -> Option<Wanted> {
-        let wanted = self.queue(group).unsent.pop_front()?;
-        self.keys -= 1;
-        Some(wanted)
+        self.queue(group).unsent.pop_front()
     }
 
     pub(super) fn open(
@@ -146,13 +143,14 @@ impl Claims {
         now_ms: u64,
     ) -> ClaimCall {
         self.latest += 1;
-        self.keys += batch.len();
         let number = self.latest;
         let queue = self.queue(group);
         queue.backoff.take_turn(now_ms);
         queue.keys_in_flight += batch.len();
         let since_ms = queue.failed_since_ms.take().unwrap_or(now_ms);
-        queue.calls.push_back(OpenCall { number, batch, since_ms });
+        let at_ms = queue.unsent_since_ms.take().unwrap_or(now_ms);
+        let sent = Sent { at_ms, unanswered: queue.keys_in_flight };
+        queue.calls.push_back(OpenCall { number, batch, since_ms, sent });
         ClaimCall { group, number }
     }
 
@@ -163,9 +161,9 @@ impl Claims {
         is_answered: bool,
         now_ms: u64,
     ) -> Vec<Wanted> {
-        let queue = self.queue(call.group);
+        let queue = &mut self.queues[usize::from(call.group.0)];
         let place = queue.calls.iter().position(|open| open.number == call.number);
-        let Some(OpenCall { batch, since_ms, .. }) =
+        let Some(OpenCall { batch, since_ms, sent, .. }) =
             place.and_then(|place| queue.calls.remove(place))
         else {
             return Vec::new();
@@ -178,7 +176,7 @@ impl Claims {
             return Vec::new();
         }
         (queue.heard_ms, queue.cut_off_until_ms) = (Some(now_ms), 0);
-        self.keys -= batch.len();
+        queue.room.record_answer(sent, self.bounds, now_ms);
         batch
     }
 }

@@ -40,9 +40,9 @@ const WEIGHT_FACTOR: u64 = 4;
 /// A job leaves so many keys behind for any hot one.
 const ABANDONED_KEYS_MAX: usize = 8;
 
-/// One key's jobs get up to half of admission's window, and less beside other work.
+/// One key's jobs get up to half of admission's ready jobs, and less beside other work.
 fn backlog_jobs_min(cx: &Context) -> usize {
-    cx.config.window_jobs.div_ceil(4)
+    cx.config.ready_jobs_max.div_ceil(4)
 }
 
 impl Leases {

@@ -51,7 +51,7 @@ impl Leases {
             self.timers.pop();
             self.wake(line);
         }
-        self.claims.tick(cx.now_ms);
+        self.tick_claims(cx);
         let mut cut_off_from = self.claims.cut_off_from(cx.now_ms);
         // Work that is turned away for a stuck group makes no claim that could go unanswered.
         if cx.commit.is_full_for_stuck_shards(cx.view.members.len()) {

@@ -134,11 +134,6 @@ impl Leases {
         (self.cache.len(), self.cache.resident_bytes())
     }
 
-    /// How many keys wait for shards that are answering.
-    pub(crate) fn claim_backlog(&self) -> usize {
-        self.claims.backlog()
-    }
-
     pub(super) fn quantum(&self, cx: &Context) -> Quantum {
         Quantum { turn: self.turns, until_ms: cx.now_ms + cx.config.patience_ms }
     }

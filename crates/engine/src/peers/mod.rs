@@ -43,6 +43,8 @@ pub(crate) struct Peers {
     on_probation: bool,
     /// The suspects that this tenure is a prober of.
     probed: Vec<Tenure>,
+    /// As of the last tick.
+    is_any_quiet: bool,
     forwards_sent: u64,
     /// The highest number that each tenure has put on a forward to us.
     forwards_seen: Map<Tenure, u64>,
@@ -62,6 +64,7 @@ impl Peers {
             parked,
             on_probation,
             probed,
+            is_any_quiet: false,
             forwards_sent: 0,
             forwards_seen,
         }
@@ -88,6 +91,16 @@ impl Peers {
     /// Whether `tenure` does not answer by any path.
     pub(crate) fn is_silent(&self, tenure: Tenure) -> bool {
         self.reach.relay_to(tenure).is_none() && self.reach.silent().any(|silent| silent == tenure)
+    }
+
+    /// Whether to send `tenure` more work. None goes while it ignores pings by every path.
+    pub(crate) fn has_room(&self, tenure: Tenure) -> bool {
+        !self.reach.is_quiet(tenure) || self.is_relayed(tenure)
+    }
+
+    /// Whether some worker may have no room.
+    pub(crate) fn is_any_full(&self) -> bool {
+        self.is_any_quiet
     }
 
     /// Whether the link to `tenure` is broken, so that messages go through a third.
@@ -225,6 +238,7 @@ impl Peers {
 
     /// Just now, an answer that takes less than `overdue_ms` is nothing unusual.
     pub(crate) fn tick(&mut self, view: &View, overdue_ms: u64, now_ms: u64) {
+        self.is_any_quiet = self.reach.is_any_quiet();
         for suspect in &self.probed {
             self.reach.expect(*suspect, now_ms);
         }

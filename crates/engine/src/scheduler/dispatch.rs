@@ -387,7 +387,8 @@ impl Scheduler {
                 has_passed_a_limit: false,
             });
         }
-        let share_bytes = cx.commit.journal.room_bytes().div_ceil(self.executors.len());
+        let parts_max = self.executors.len() * if self.is_parallel { 2 } else { 1 };
+        let share_bytes = cx.commit.journal.room_bytes().div_ceil(parts_max);
         let snapshot = cx.snapshots.begin_part();
         cx.cutoffs.follow(snapshot, cx.now_ms);
         Part {

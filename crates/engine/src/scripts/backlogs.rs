@@ -9,7 +9,7 @@ const TURNS_MAX: usize = 8;
 
 /// Every worker has used the hot key.
 fn world() -> World {
-    let mut world = World::with(|config| config.window_jobs = 2 * TURNS_MAX);
+    let mut world = World::with(|config| config.ready_jobs_max = 2 * TURNS_MAX);
     for _ in 0..20 {
         [A, B, C].into_iter().for_each(|worker| drop(world.run(worker, "add", &["hot"])));
     }
@@ -155,7 +155,7 @@ fn a_choice_between_two_keys_is_not_taken_for_a_sequence() {
 #[test]
 fn a_backlog_of_readers_does_not_draw_all_work_to_a_key_when_that_is_rewritten() {
     for writer in [A, B, C] {
-        let mut world = World::with(|config| config.window_jobs = 4 * TURNS_MAX);
+        let mut world = World::with(|config| config.ready_jobs_max = 4 * TURNS_MAX);
         world.place(A, "tariff");
         let cities = [(A, "rome"), (B, "oslo"), (C, "lima")];
         for _ in 0..200 {

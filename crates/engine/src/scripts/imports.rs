@@ -93,7 +93,7 @@ fn a_batch_that_is_held_takes_up_no_executor() {
 
 #[test]
 fn jobs_that_wait_behind_a_held_batch_leave_the_window_to_others() {
-    let mut world = World::with(|config| config.window_jobs = 4);
+    let mut world = World::with(|config| config.ready_jobs_max = 4);
     world.hold_batch(A, import_of("wallet"), u32::MAX);
     for _ in 0..4 {
         world.submit(A, "add", &["wallet"], None);
@@ -178,7 +178,7 @@ fn a_slow_client_has_all_its_time_if_nothing_waits() {
 
 #[test]
 fn jobs_two_steps_behind_a_held_batch_leave_the_window_too() {
-    let mut world = World::with(|config| config.window_jobs = 4);
+    let mut world = World::with(|config| config.ready_jobs_max = 4);
     world.hold_batch(A, import_of("wallet"), u32::MAX);
     world.start(A, "add", &["wallet", "shop"]);
     for _ in 0..4 {

@@ -38,6 +38,7 @@ mod restarts;
 mod restoring;
 mod retention;
 mod revoking;
+mod room;
 mod rules;
 mod shapes;
 mod sharing;

@@ -320,7 +320,7 @@ fn a_congested_network_is_kept_busy_and_is_given_no_backlog() {
 
 #[test]
 fn one_of_hundreds_of_workers_starts_little_while_nothing_commits_and_all_of_it_afterwards() {
-    let mut world = World::with(|config| config.cluster_jobs_min = 3 * 8);
+    let mut world = World::with(|config| (config.cluster_jobs_min, config.party_room) = (3 * 8, 0));
     world.hold(A, Kind::Append);
     let mut requests = Vec::new();
     for tick in 0..100 {
@@ -397,24 +397,19 @@ fn a_flood_that_waits_for_a_lost_worker_leaves_memory_for_other_keys() {
 
 #[test]
 fn a_burst_that_drains_too_slowly_is_refused_and_does_not_time_out() {
-    // A window that widens would serve all of these.
-    assert!(drain_slowly(1000, |config| config.window_widening_max = 1) > 0);
+    // Room that grows would serve all of these.
+    assert!(drain_slowly(1000, |config| config.latency_target_ms = 0) > 0);
 }
 
 #[test]
-fn a_window_that_widens_serves_that_burst_in_time() {
+fn room_that_grows_serves_that_burst_in_time() {
     assert_eq!(drain_slowly(1000, |_| {}), 0);
-}
-
-#[test]
-fn a_burst_that_is_too_much_for_the_widest_window_is_refused_too() {
-    assert!(drain_slowly(4000, |_| {}) > 0);
 }
 
 /// Gives how many were refused. All the others must be served.
 fn drain_slowly(jobs: usize, adjust: fn(&mut crate::Config)) -> usize {
     let mut world = World::with(|config| {
-        config.window_jobs = 2;
+        (config.party_room, config.cluster_jobs_min) = (1, 0);
         adjust(config);
     });
     world.hold(A, Kind::ClaimReply);

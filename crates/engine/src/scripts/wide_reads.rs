@@ -49,8 +49,10 @@ fn large_answers_do_not_pile_up_behind_a_journal_that_has_stalled() {
 }
 
 /// B holds 40 large values in each shard. A has fetched one like them, so it knows their size.
-fn with_large_values() -> (World, [Vec<String>; 2]) {
-    let mut world = World::with(|config| config.fetched_bytes_max = 1 << 20);
+fn with_large_values(cache_bytes_max: usize) -> (World, [Vec<String>; 2]) {
+    let mut world = World::with(|config| {
+        (config.fetched_bytes_max, config.cache_bytes_max) = (1 << 20, cache_bytes_max)
+    });
     let names = [0, 1].map(|shard| Vec::from_iter(names_in(Shard(shard)).take(40)));
     names.iter().flatten().for_each(|key| drop(world.run(B, "bloat", &[key])));
     world.run(C, "bloat", &["sample"]);
@@ -62,16 +64,16 @@ fn with_large_values() -> (World, [Vec<String>; 2]) {
 
 #[test]
 fn jobs_that_wait_for_a_lost_group_are_bounded_and_hold_up_no_others_of_their_flow() {
-    let (mut world, [lost, sound]) = with_large_values();
+    let (mut world, [lost, sound]) = with_large_values(1);
     world.replace(B, "fresh");
     world.wait(FAILOVER_MS);
     world.lost_shard = Some(Shard(0));
     let start = |it: usize| world.start(A, "read_query", &[&lost[it], &sound[it]]);
-    let mut reads = Vec::from_iter((0..38).map(start));
+    let reads = Vec::from_iter((0..38).map(start));
     world.wait(3000);
     assert_eq!(world.run(A, "read_query", &[&sound[38]]), [1]);
-    reads.retain(|read| world.answer(*read).is_none());
-    assert!((24..=32).contains(&reads.len()), "{} wait", reads.len());
+    let kept = world.gauges(A).cached_bytes / (VALUE_BYTES_MAX * 5 / 4);
+    assert!((24..=32).contains(&kept), "{kept} keep their values");
     world.lost_shard = None;
     world.wait(1000);
     assert!(reads.into_iter().all(|read| world.result(read) == [1, 1]));
@@ -79,7 +81,7 @@ fn jobs_that_wait_for_a_lost_group_are_bounded_and_hold_up_no_others_of_their_fl
 
 #[test]
 fn jobs_that_wait_for_a_paused_worker_hold_up_no_others_of_their_flow() {
-    let (mut world, [held, _]) = with_large_values();
+    let (mut world, [held, _]) = with_large_values(1 << 30);
     world.pause(B);
     let reads = Vec::from_iter(held[..12].iter().map(|it| world.start(A, "read_query", &[it])));
     assert_ne!(world.count(crate::Counter::Queued), 0);
@@ -89,9 +91,8 @@ fn jobs_that_wait_for_a_paused_worker_hold_up_no_others_of_their_flow() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn nor_do_those_that_wait_for_a_group_that_is_not_yet_known_to_be_lost() {
-    let (mut world, [lost, _]) = with_large_values();
+    let (mut world, [lost, _]) = with_large_values(1 << 30);
     world.replace(B, "fresh");
     world.wait(FAILOVER_MS);
     world.run(A, "read_query", &[&lost[39]]);
@@ -101,5 +102,5 @@ fn nor_do_those_that_wait_for_a_group_that_is_not_yet_known_to_be_lost() {
     }
     let cached = world.start(A, "read_query", &[&lost[39]]);
     world.wait(700);
-    assert!(world.answer(cached).is_some(), "known issue: it waits until the group counts as lost");
+    assert_eq!(world.result(cached), [1]);
 }

@@ -166,8 +166,12 @@ impl World {
 
     /// Starts more workers, until there are `workers`.
     pub(super) fn grow_to(&mut self, workers: usize) {
+        self.grow_with(workers, |_| {});
+    }
+
+    pub(super) fn grow_with(&mut self, workers: usize, adjust: impl Fn(&mut Config)) {
         for index in self.engines.len()..workers {
-            self.engines.push(new_engine(index as u64, self.store.layout(), |_| {}));
+            self.engines.push(new_engine(index as u64, self.store.layout(), &adjust));
         }
         self.wait(1000);
     }
@@ -573,7 +577,8 @@ impl World {
         did_anything
     }
 
-    fn deliver(&mut self, Packet { worker, kind, body }: Packet) {
+    /// Delivers a packet, and nothing that follows from it.
+    pub(super) fn deliver(&mut self, Packet { worker, kind, body }: Packet) {
         match body {
             Body::Call(call, mut request) => {
                 if let Request::Records(_, RecordRequest::Claim { known, .. }) = &mut request {

@@ -5,9 +5,10 @@ use std::collections::VecDeque;
 use leaseflow_protocol::Key;
 use leaseflow_protocol::limits::VALUE_BYTES_MAX;
 use leaseflow_protocol::request::{Answer, Code};
-use leaseflow_protocol::store::{Layout, Request};
+use leaseflow_protocol::store::Shard;
 
-use super::packet::{Body, Kind};
+use super::lost_shard::names_in;
+use super::packet::Kind;
 use super::world::World;
 use super::{A, B, C, FAILOVER_MS};
 use crate::{Counter, Ticket};
@@ -175,30 +176,22 @@ fn an_overload_leaves_the_records_only_a_few_seconds_behind_and_keeps_them_busy(
 }
 
 #[test]
-fn debts_to_one_slow_group_of_many_hold_up_no_other_work() {
-    let is_served = |slow_groups: u16| {
-        let mut world = World::of(Layout::even(16), |_| {});
-        world.hold(A, Kind::WriteBack);
-        for group in 0..slow_groups {
-            let layout = world.layout().clone();
-            let names = (0..).map(|number: u32| number.to_string());
-            for name in names.filter(|it| layout.shard_of(&Key::user(it)).0 == group).take(40) {
-                world.start(A, "bloat", &[&name]);
-            }
-        }
-        for _ in 0..10 {
-            world.wait(100);
-            for packet in world.intercept_all(A, Kind::WriteBack) {
-                if matches!(&packet.body, Body::Call(_, Request::Records(shard, _)) if shard.0 >= slow_groups)
-                {
-                    world.inject(packet);
-                }
-            }
-        }
-        let ticket = world.start(A, "add", &["bystander"]);
-        world.answer(ticket).is_some()
-    };
-    assert_eq!([is_served(1), is_served(2)], [true, false]);
+fn a_group_that_is_behind_with_its_write_backs_holds_up_only_the_jobs_that_would_add_to_them() {
+    let mut world = World::new();
+    let (mut slow, mut sound) = (names_in(Shard(0)), names_in(Shard(1)));
+    let (hot, cold) = (slow.next().unwrap(), slow.next().unwrap());
+    (0..40).for_each(|_| drop(world.run(A, "add", &[&hot])));
+    world.place(A, &cold);
+    (world.lost_shard, world.lost_shard_grants) = (Some(Shard(0)), true);
+    let mut writes = Vec::from_iter(slow.take(100).map(|key| world.start(A, "bloat", &[&key])));
+    world.wait(1000);
+    assert!(world.gauges(A).journal_bytes < 4 << 20, "{}", world.gauges(A).journal_bytes);
+    writes.push(world.start(A, "bloat", &[&cold]));
+    assert_eq!(world.answer(writes[100]), None);
+    assert_eq!(world.run(A, "add", &[&sound.next().unwrap(), &hot]), [1, 41]);
+    world.lost_shard = None;
+    world.wait(200);
+    writes.into_iter().for_each(|write| assert_eq!(world.result(write), [1]));
 }
 
 #[test]

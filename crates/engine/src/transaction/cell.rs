@@ -38,8 +38,13 @@ pub(crate) struct Cell {
     pub before_image_bytes: u32,
 }
 
-#[cfg(test)]
 impl Cell {
+    /// What each write in the part adds to the journal, which gets only the last value.
+    pub(crate) fn bytes_per_write(&self) -> usize {
+        self.value.as_ref().map_or(0, |it| it.len()).checked_div(self.writes as usize).unwrap_or(0)
+    }
+
+    #[cfg(test)]
     pub(crate) fn held(key: Key, value: Option<Value>) -> Self {
         Self {
             line: LineId::default(),

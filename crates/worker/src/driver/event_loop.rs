@@ -36,7 +36,6 @@ use crate::threads::offload::Stage;
 use crate::threads::stand_in::StandIn;
 
 const REPORTED_HOT_KEYS_MAX: usize = 20;
-const DURABLE_CLAIMS_WINDOW_FACTOR: usize = 4;
 
 /// The memory of more requests than this would not stay in the core's cache until it was used.
 const PREFETCHED_MAX: usize = 32;
@@ -96,10 +95,7 @@ impl Driver {
             cache_bytes_max: shell.config.cache_mib.saturating_mul(1 << 20),
             ..leaseflow_engine::Config::new(profile)
         };
-        // By Little's law, the same rate then needs more jobs gathering at once.
         if shell.store.has_durable_claims() {
-            config.window_jobs *= DURABLE_CLAIMS_WINDOW_FACTOR;
-            config.window_widening_max /= DURABLE_CLAIMS_WINDOW_FACTOR;
             // That store is PostgreSQL, where SQL would show a split value as null.
             config.split_runs_per_second_min = None;
         }
