@@ -22,4 +22,7 @@ What waits for a stuck group is excused from the bound, so that other work goes 
 
 The fix is only a part. One run of the original trigger, on a very busy machine, peaked at 2,068 MiB, from 3,537, with 417 MiB to write back, from 967.
 Of the 300 runs, 71 committed and 229 timed out. The scripts have no executors and no append in flight for long, so the likely cause is that runs which are
-executing, or whose entries are not yet durable, count for nothing until then. That was not traced. The bug stays open.
+executing, or whose entries are not yet durable, count for nothing until then. That was not traced.
+
+Jobs are now [charged for what they will write](../room.md), so only a few such runs start at once. The same trigger then peaked at 612 MiB, with up to 45 MiB to write back.
+180 runs committed, 120 were answered `overloaded`, and none timed out. The script is `a_burst_of_wide_writes_runs_a_few_at_a_time_however_many_executors_are_idle`.
