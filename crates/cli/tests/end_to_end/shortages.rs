@@ -3,6 +3,7 @@
 use std::fs;
 use std::iter;
 use std::net::TcpStream;
+use std::os::unix::fs::OpenOptionsExt;
 use std::process::Stdio;
 use std::time::Duration;
 
@@ -97,14 +98,17 @@ async fn a_store_node_whose_disk_hangs_still_stops_when_it_is_told_to() {
     let test = small_cluster(1).await;
     let node = test.cluster.node("store-0").unwrap();
     node.kill().unwrap();
-    // To open a pipe that nobody writes to takes for ever.
+    // To read a pipe that nobody writes to takes for ever.
     let placement = node.dir.join("data/chart");
     fs::remove_file(&placement).unwrap();
     assert!(std::process::Command::new("mkfifo").arg(&placement).status().unwrap().success());
     let mut command = tokio::process::Command::new(&node.command[0]);
     command.args(&node.command[1..]).stderr(Stdio::null()).kill_on_drop(true);
     let mut process = command.spawn().unwrap();
-    eventually("its port", async || TcpStream::connect(node.http_address).ok()).await;
+    // This succeeds only once the node has the pipe open. Before that, it could stop cleanly.
+    let mut writing = fs::OpenOptions::new();
+    writing.write(true).custom_flags(libc::O_NONBLOCK);
+    let _writer = eventually("its read", async || writing.open(&placement).ok()).await;
     kill_process(pid(node), Signal::TERM).unwrap();
     let status = timeout(PATIENCE, process.wait()).await.expect("it ignores SIGTERM").unwrap();
     assert_eq!(status.code(), Some(1));
