@@ -14,15 +14,15 @@
 
 The earlier options all dated a timer before it reached the engine, where a pause could still follow. As it executes, nothing can come between the bounds that date it and the bounds that it judges deadlines by.
 
-**Open.** An independent check paused the store for 1.4 s while clients read keys with `GET`. Timers then found those keys gone up to 732 ms before their deadlines by `tx.now`. A run is dated anew only if it sees the deadline pass itself, and a `GET` or a run that expires the key first leaves plain absence. Any run that waits can meet the same. The reference used to excuse this, and no longer does. `a_run_that_waited_has_a_tx_now_that_says_so_though_a_get_expired_the_key_first` shows it with a request, and is expected to fail.
+**Then a sibling.** An independent check paused the store for 1.4 s while clients read keys with `GET`. Timers then found those keys gone up to 732 ms before their deadlines by `tx.now`. A run is dated anew only if it sees the deadline pass itself, and a `GET` or a run that expires the key first leaves plain absence. Any run that waits can meet the same. The reference used to excuse this, and no longer does. `a_run_that_waited_has_a_tx_now_that_says_so_though_a_get_expired_the_key_first` shows it with a request. [Tombstones](#the-tombstone) mend it.
 
 **Cost.** One comparison for each run. A run that is dated anew runs twice. Cutoffs have their own entry.
 
 **Tests.** `a_timer_that_runs_after_a_pause_meets_deadlines_at_its_own_time`, which now reads the key, and `a_run_that_finds_a_deadline_passed_has_a_tx_now_that_says_so`. The planted bugs are `timer-keeps-an-old-date` and `key-is-gone-before-tx-now`.
 
-## Options for what is open
+## Options for the sibling
 
-None is built, and the costs are reasoned, not measured. An ordinary commit must pay nothing.
+The costs are reasoned, not measured. An ordinary commit must pay nothing.
 
 1. **Expiry leaves a tombstone that holds the deadline.** A run that reads one notes it in `last_passed_ms`, as if it had expired the key itself, and `is_outdated` does the rest. This is exact, and holds across workers and failovers, since the tombstone goes wherever the key does. Only a run that meets an expired key pays. But it is a new stored form, gated on a cluster version. Listings, exports, counters and the sweep must take it for absence, and the sweep must delete it later, which is a second write for each expired key. It must outlast every date that a run may still have. Timers are retried without end, so a run whose date is older than the tombstones' life must be dated anew before it runs.
 2. **Each worker keeps the latest deadline that it has acted on.** A run that is dated before that mark and reads an absent key is dated anew. Nothing is stored, and it is a few lines for one worker. But the key may have expired at another worker, so the mark must travel with keys and through the store, and a worker that takes over must start from the present. Where keys expire all the time, ordinary runs that create a key would often run twice.
@@ -30,3 +30,14 @@ None is built, and the costs are reasoned, not measured. An ordinary commit must
 4. **Let a `GET` answer without deleting the key.** This breaks "once seen gone, it stays gone", and does nothing about another run that expires the key.
 
 The first is the one to build: it alone keeps the rule whole and leaves ordinary commits alone. It changes a format, so it is not small.
+
+## The tombstone
+
+The first option was built, and proved smaller than feared. A sheltered value already has two dates: its own deadline, and the date that the store keeps it until. A tombstone is such a value with a deadline of 0, kept until the real one. So listings, exports, backups and the store's sweep needed no change, and there is no second write. The transaction hides it from every layer and notes its date. The feed shows it as a delete.
+
+- The store keeps a key for a minute after its deadline. So any run over 30 s old is dated anew before it begins, by the rule that timers had.
+- The new date is at least the tombstone's. Otherwise a worker whose bounds were 50 ms behind the one that expired the key would refuse the run.
+- A tombstone from the future is ignored. It was made while every clock was ahead, and would otherwise drag `tx.now` there.
+- A `put` whose deadline has passed leaves one too.
+
+While the horizon is ahead of the true time, the store would drop a tombstone at once, so none is written. The reference says so. **Cost.** One look at the first byte of each value that is read. The planted bugs are `expiry-leaves-no-tombstone` and `run-outlives-the-tombstones`.

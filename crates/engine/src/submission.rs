@@ -143,10 +143,11 @@ impl Submission {
         self.new_date.unwrap_or((self.priority.unix_ms, self.lag))
     }
 
-    /// The same request, as if it had only just been taken. `None` if the time is unknown.
-    pub(crate) fn dated_anew(&self, time: StoreTime) -> Option<Self> {
+    /// The same request, as if it had only just been taken, and no sooner than `passed_ms`. `None` if
+    /// the time is unknown.
+    pub(crate) fn dated_anew(&self, time: StoreTime, passed_ms: u64) -> Option<Self> {
         let latest_ms = time.latest?.after_ms(0);
-        let now_ms = time.earliest.passed_ms(latest_ms).max(self.now_ms());
+        let now_ms = time.earliest.passed_ms(latest_ms).max(self.now_ms()).max(passed_ms);
         let new_date = Some((now_ms, ClockLag::between(now_ms, latest_ms)));
         Some(Self { new_date, ..self.clone() })
     }

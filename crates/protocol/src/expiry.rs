@@ -49,6 +49,18 @@ pub fn resheltered(space: Space, stored: Value, horizon_ms: u64) -> Value {
     }
 }
 
+/// What an expired key holds until the store drops it, so that a run can tell when it expired. It is a
+/// sheltered value whose own deadline is 0, so every clock takes it for expired.
+pub fn tombstone(deadline_ms: u64) -> Value {
+    sheltered("null".into(), 0, deadline_ms)
+}
+
+/// Whether a user's stored value is a [`tombstone`]. [`kept_until_ms`] then gives the key's deadline.
+#[inline]
+pub fn is_tombstone(stored: &[u8]) -> bool {
+    split_deadline(stored).is_some_and(|(deadline_ms, _)| deadline_ms == 0)
+}
+
 /// The deadline and the JSON, if a user's stored value has a deadline.
 #[inline]
 pub fn split_deadline(stored: &[u8]) -> Option<(u64, &[u8])> {
@@ -225,6 +237,18 @@ mod tests {
         assert_eq!(split_deadline(&stored), Some((2, &b"{}"[..])));
         assert_eq!(kept_until_ms(&stored), Some(3));
         assert_eq!(sheltered("{}".into(), 3, 3), with_deadline("{}".into(), Some(3)));
+    }
+
+    #[test]
+    fn nor_does_that_of_a_tombstone_which_stays_one_in_another_cluster() {
+        let stored = tombstone(3);
+        assert_eq!(&stored[..], b"\x01\0\0\0\0\0\0\0\x03\x01\0\0\0\0\0\0\0\0null");
+        assert!(!is_unexpired(&stored, 0));
+        assert!([0, 9].iter().all(|it| is_tombstone(&resheltered(
+            Space::User,
+            stored.clone(),
+            *it
+        ))));
     }
 
     #[test]

@@ -8,6 +8,7 @@ use std::str::FromStr;
 use derive_more::Display;
 use serde::{Deserialize, Deserializer, Serialize, de};
 
+use crate::expiry::is_tombstone;
 use crate::membership::DeploymentId;
 use crate::{Key, SnapshotEpoch, Value, Version};
 
@@ -98,7 +99,11 @@ impl Transaction {
     pub fn changes(&self) -> impl Iterator<Item = (&Key, Edit)> {
         let sets = self.writes.iter().filter(|write| write.meaning == Meaning::Set);
         let explained = self.explained.iter().map(|change| (&change.key, change.edit.clone()));
-        explained.chain(sets.map(|write| (&write.key, Edit::Set(write.value.clone()))))
+        let sets = sets.map(|write| (&write.key, Edit::Set(write.value.clone())));
+        explained.chain(sets).map(|(key, edit)| match edit {
+            Edit::Set(Some(stored)) if is_tombstone(&stored) => (key, Edit::Set(None)),
+            other => (key, other),
+        })
     }
 }
 

@@ -70,6 +70,8 @@ impl ClusterVersion {
     pub const FENCED_LOADS: Self = Self(25);
     /// A listing asks every worker for a cutoff, before it leaves an expired key out.
     pub const CUTOFFS: Self = Self(26);
+    /// A key that has just expired holds a [tombstone](crate::expiry::tombstone).
+    pub const EXPIRY_TOMBSTONES: Self = Self(26);
     /// The store [asks for a second host's clock](crate::store::Reply::LoneClock) after a restart.
     pub const SECOND_CLOCKS: Self = Self(26);
     /// A primary that has a standby serves only under a lease, by its [guard](crate::guard).

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use leaseflow_engine::Entry;
 use leaseflow_machines::SoftAnswer;
-use leaseflow_protocol::expiry::deadline_of;
+use leaseflow_protocol::expiry::kept_until_ms;
 use leaseflow_protocol::id::{
     forgettable_date_ms, is_pinned, is_placeholder, split_date, unpinned,
 };
@@ -346,7 +346,11 @@ impl Ledger {
                 )
                 .is_some_and(|date_ms| date_ms < self.ids_forgotten_before_ms);
             tally.add("claims_of_forgotten_ids", is_forgotten.into());
-            let deadline_ms = deadline_of(key.space(), latest.value.as_deref());
+            let deadline_ms = latest
+                .value
+                .as_deref()
+                .filter(|_| key.space() == Space::User)
+                .and_then(kept_until_ms);
             let has_expired =
                 is_dropped && deadline_ms.is_some_and(|it| it < self.expired_before_ms);
             tally.add("claims_of_expired_keys", has_expired.into());

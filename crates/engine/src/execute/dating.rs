@@ -10,6 +10,7 @@ use leaseflow_protocol::request::{Answer, Code};
 
 use super::run::Run;
 use crate::command::Command;
+use crate::layers::expiry::DATE_AGE_MS_MAX;
 use crate::submission::Submission;
 use crate::transaction::Transaction;
 
@@ -30,13 +31,14 @@ fn taken_ms(submission: &Submission, time: StoreTime) -> u64 {
 }
 
 /// A timer has no caller whose moment it must keep, and after a pause its date may be seconds old.
-/// It is dated only once this way, since its keys may be named after its date.
-pub(super) fn date_if_old_timer(run: &mut Run, time: StoreTime) {
+/// It is dated only once this way, since its keys may be named after its date. Any other run keeps its
+/// date for as long as the tombstones of later deadlines are sure to last.
+pub(super) fn date_if_old(run: &mut Run, time: StoreTime) {
     let old = &run.submission;
-    if matches!(old.command, Command::Timer(..))
-        && old.new_date.is_none()
-        && time.earliest.passed_ms(0) > old.now_ms() + CLOCK_TOLERANCE_MS
-        && let Some(new) = old.dated_anew(time)
+    let is_new_timer = matches!(old.command, Command::Timer(..)) && old.new_date.is_none();
+    let age_ms_max = if is_new_timer { CLOCK_TOLERANCE_MS } else { DATE_AGE_MS_MAX };
+    if time.earliest.passed_ms(0) > old.now_ms() + age_ms_max
+        && let Some(new) = old.dated_anew(time, 0)
     {
         run.submission = Arc::new(new);
     }
@@ -63,12 +65,12 @@ fn is_late(transaction: &Transaction<'_>, cutoff_age_ms: u64) -> bool {
     cutoff_ms.is_none_or(|cutoff_ms| deadline_ms <= cutoff_ms) && transaction.has_effects()
 }
 
-/// Or gives its answer, if the clocks allow no later date.
-pub(super) fn date_anew(run: &mut Run, time: StoreTime) -> Result<(), Answer> {
+/// Or gives its answer, if the clocks allow no later date. The run has found `passed_ms` to be past.
+pub(super) fn date_anew(run: &mut Run, time: StoreTime, passed_ms: u64) -> Result<(), Answer> {
     let old = &run.submission;
     let is_later =
         |new: &Submission| new.now_ms() > old.now_ms() || taken_ms(new, time) > taken_ms(old, time);
-    let new = old.dated_anew(time).filter(is_later);
+    let new = old.dated_anew(time, passed_ms).filter(is_later);
     let reason = "a key may have expired, but the cluster's clocks disagree or cannot be read; \
                   try again";
     run.submission = Arc::new(new.ok_or_else(|| old.not_run(Code::Unavailable, reason))?);

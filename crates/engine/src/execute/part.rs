@@ -18,7 +18,7 @@ use leaseflow_protocol::request::{Answer, Code, Operation, Outcome};
 use leaseflow_protocol::workflow::Runner;
 use leaseflow_protocol::{SnapshotEpoch, Tenure, Value, prefetch};
 
-use super::dating::{date_anew, date_if_old_timer, is_outdated, needs_time};
+use super::dating::{date_anew, date_if_old, is_outdated, needs_time};
 use super::full_disks;
 use super::neighbours::Neighbours;
 use super::perform::{passed_a_limit, perform};
@@ -207,7 +207,7 @@ impl Part {
                 chain.push((run, indexes.to_vec()));
                 continue;
             }
-            date_if_old_timer(run, store_time);
+            date_if_old(run, store_time);
             let mut indexes = Cow::Borrowed(indexes);
             let mut counters = Counters::new(run.escrow_owner, Some(&self.view));
             // Its keys keep changing, perhaps because it names them after a portion.
@@ -230,7 +230,7 @@ impl Part {
                             break RunEnd::NeedsTime;
                         }
                         if is_outdated(run, &transaction, self.cutoff_age_ms) {
-                            match date_anew(run, store_time) {
+                            match date_anew(run, store_time, transaction.deadlines.last_passed_ms) {
                                 Ok(()) => continue,
                                 Err(no) => break RunEnd::Answered(no),
                             }

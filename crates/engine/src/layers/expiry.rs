@@ -5,17 +5,25 @@
 //! So the first run to find a deadline passed deletes the key, under its lease, even if that run
 //! then aborts. Clocks decide when a key goes, and never whether the history is serializable.
 //!
+//! A run that comes later may have an earlier `tx.now`. So the key is left a tombstone with its
+//! deadline, and a run that meets one is dated anew: see `execute/dating.rs`.
+//!
 //! Listings and exports only filter, which takes a cutoff: see `commit/cutoffs.rs`.
 //! The store drops the keys that nobody touches: see `relay/reclaiming.rs`.
 
-use leaseflow_protocol::expiry::{ClockLag, LEAD_MS_MAX, sheltered, split_deadline};
+use leaseflow_protocol::expiry::{ClockLag, LEAD_MS_MAX, sheltered, split_deadline, tombstone};
 use leaseflow_protocol::membership::View;
 use leaseflow_protocol::request::{Code, Problem};
+use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::workflow::{Deadline, NotACounter, Stop, count_of};
 use leaseflow_protocol::{Space, Value};
 
 use super::counters::{Counters, read_whole, replace};
 use crate::transaction::Transaction;
+
+/// No run keeps a date that is older than this. It is half the least time for which the store keeps
+/// a key after its deadline, so a run that could be misled by a key's absence finds its tombstone.
+pub(crate) const DATE_AGE_MS_MAX: u64 = 30_000;
 
 /// The time, for one run.
 #[derive(Clone, Copy)]
@@ -42,7 +50,7 @@ impl Expiry<'_> {
         let is_guess = keys.peek(Space::User, key).is_none();
         match self.has_passed(keys, deadline_ms) {
             Some(true) if !is_guess => {
-                keys.delete_regardless(Space::User, key);
+                keys.delete_regardless(key, self.tombstone(keys, deadline_ms));
                 Ok(None)
             }
             None if !is_guess => Err(time_unknown(keys, "a key may have expired")),
@@ -79,18 +87,27 @@ impl Expiry<'_> {
             }
         };
         let stored = match self.has_passed(keys, deadline_ms) {
-            Some(true) => None,
+            Some(true) => self.tombstone(keys, deadline_ms),
             _ => Some(sheltered(json, deadline_ms, self.view.expired_before_ms)),
         };
         replace(keys, key, stored);
         Ok(())
     }
 
+    /// What a key holds once that deadline has passed. It is nothing if no run can have an earlier date,
+    /// or if the store would not keep it.
+    fn tombstone(self, keys: &Transaction<'_>, deadline_ms: u64) -> Option<Value> {
+        let age_ms = keys.store_time.earliest.passed_ms(0).saturating_sub(deadline_ms);
+        let is_needed = age_ms < 2 * DATE_AGE_MS_MAX && deadline_ms >= self.view.expired_before_ms;
+        (is_needed && self.view.version >= ClusterVersion::EXPIRY_TOMBSTONES)
+            .then(|| tombstone(deadline_ms))
+    }
+
     /// `None` if the clocks leave that open.
     fn has_passed(self, keys: &mut Transaction<'_>, deadline_ms: u64) -> Option<bool> {
         let has_passed = keys.store_time.has_passed(deadline_ms, self.now_ms, self.lag);
         if has_passed == Some(true) {
-            keys.deadlines.last_passed_ms = keys.deadlines.last_passed_ms.max(deadline_ms);
+            keys.deadlines.note_passed(deadline_ms);
         }
         has_passed
     }

@@ -1,7 +1,7 @@
 //! Removing the [expired](crate::layers::expiry) keys that nobody touches.
 
 use leaseflow_protocol::archive::ArchiveRequest;
-use leaseflow_protocol::expiry::is_unexpired;
+use leaseflow_protocol::expiry::{is_tombstone, is_unexpired};
 use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
 use leaseflow_protocol::request::Operation;
 use leaseflow_protocol::store::{MetaRequest, RecordRequest, Reply, Request, Shard};
@@ -68,8 +68,9 @@ impl Queues {
 /// The store keeps [sheltered](leaseflow_protocol::expiry::sheltered) keys for as long as the
 /// horizon is ahead. So they are read, which deletes those that have expired.
 async fn expire_sheltered(host: &impl Host, shard: Shard, now_ms: u64) {
-    let has_expired =
-        |it: &AfterImage| it.record.value.as_ref().is_some_and(|it| !is_unexpired(it, now_ms));
+    let has_expired = |it: &AfterImage| {
+        it.record.value.as_ref().is_some_and(|it| !is_unexpired(it, now_ms) && !is_tombstone(it))
+    };
     let read = |it: &AfterImage| Operation::Get { key: it.key.name().to_owned() }.into();
     let mut next = Some(None);
     while let Some(cursor) = next {

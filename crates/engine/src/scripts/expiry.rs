@@ -54,7 +54,7 @@ fn a_key_that_an_aborted_run_saw_gone_stays_gone_for_a_slower_clock_and_after_a_
     assert_eq!(world.at(B, "add_and_abort", DEADLINE_MS), Ok(None));
     world.pause(B);
     world.wait(FAILOVER_MS);
-    assert_eq!(world.at(C, "read", DEADLINE_MS - 1), Ok(Some(0)));
+    assert_eq!(read_at(&mut world, C, DEADLINE_MS - 1), [0, DEADLINE_MS]);
 }
 
 #[test]
@@ -103,7 +103,6 @@ fn a_run_that_finds_a_deadline_passed_has_a_tx_now_that_says_so() {
 
 /// The run is taken 700 ms before the deadline, by a clock that is right, and runs after it.
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_run_that_waited_has_a_tx_now_that_says_so_though_a_get_expired_the_key_first() {
     let fits_its_date = |get_comes_first: bool| {
         let mut world = with_an_expiring_key();
@@ -118,7 +117,52 @@ fn a_run_that_waited_has_a_tx_now_that_says_so_though_a_get_expired_the_key_firs
         count == 1 || now_ms >= DEADLINE_MS
     };
     assert!(fits_its_date(false));
-    assert!(fits_its_date(true), "known issue: the key is gone before its deadline by tx.now");
+    assert!(fits_its_date(true));
+}
+
+/// Runs a read of `x` that is taken at `now_ms`. Gives what it found, and its `tx.now`.
+fn read_at(world: &mut World, worker: usize, now_ms: u64) -> Vec<u64> {
+    world.lag = ClockLag::NONE;
+    let ticket = world.submit_at(worker, on_x("read_and_tell_time"), now_ms, 10_000);
+    world.wait(100);
+    world.result(ticket)
+}
+
+#[test]
+fn so_has_one_at_a_worker_whose_bounds_are_behind_those_that_expired_the_key() {
+    let mut world = with_an_expiring_key();
+    world.store_time = StoreTime::at(DEADLINE_MS - 50);
+    assert_eq!(read_at(&mut world, A, DEADLINE_MS), [0, DEADLINE_MS]);
+    assert_eq!(read_at(&mut world, B, DEADLINE_MS - 50), [0, DEADLINE_MS]);
+}
+
+#[test]
+fn so_has_one_that_finds_the_key_gone_by_a_put_with_a_deadline_that_had_passed() {
+    let mut world = with_an_expiring_key();
+    world.store_time = StoreTime::at(START_MS + 20);
+    let arguments = format!(r#"["x","{}"]"#, START_MS + 10).into();
+    let put = Operation::Run { workflow: "lend_until_undeclared".into(), arguments, id: None };
+    world.submit_at(A, put, START_MS + 20, 10_000);
+    world.wait(100);
+    assert_eq!(read_at(&mut world, B, START_MS), [0, START_MS + 20]);
+}
+
+#[test]
+fn so_has_one_that_is_older_than_any_tombstone() {
+    let mut world = with_an_expiring_key();
+    let later_ms = DEADLINE_MS + 60_000;
+    world.store_time = StoreTime::at(later_ms);
+    assert_eq!(read_at(&mut world, A, later_ms), [0, later_ms]);
+    assert_eq!(read_at(&mut world, B, DEADLINE_MS - 1), [0, later_ms]);
+}
+
+#[test]
+fn a_key_that_expired_while_every_clock_was_ahead_dates_no_run_once_they_are_put_back() {
+    let mut world = with_an_expiring_key();
+    world.store_time = StoreTime::at(DEADLINE_MS);
+    assert_eq!(read_at(&mut world, A, DEADLINE_MS), [0, DEADLINE_MS]);
+    world.store_time = StoreTime::at(START_MS - DAY_MS);
+    assert_eq!(read_at(&mut world, B, START_MS - DAY_MS), [0, START_MS - DAY_MS]);
 }
 
 #[test]

@@ -47,8 +47,9 @@ impl Transaction<'_> {
 
     /// Whether it writes more than its outcome, and the deletions of keys that it found expired.
     pub(crate) fn has_effects(&self) -> bool {
+        let has_expired = |place| self.expired.iter().any(|(expired, _)| *expired == place);
         self.accesses.iter().enumerate().any(|(place, access)| match access {
-            Access::Wrote(None) if self.expired.contains(&place) => false,
+            Access::Wrote(_) if self.value_at(place) == Some(&None) && has_expired(place) => false,
             Access::Wrote(_) => self.key(place).space() != Space::Id,
             _ => false,
         })
@@ -71,8 +72,9 @@ impl Transaction<'_> {
     /// and count as stored only if `counts_ids`.
     pub(crate) fn needs_room(&self, counts_ids: bool) -> bool {
         let (mut stores, mut growth) = (false, 0);
-        for (index, access) in self.gathered.iter().zip(&self.accesses) {
-            let (Access::Wrote(new), cell) = (access, &self.cells[*index]) else { continue };
+        for (place, (index, access)) in self.gathered.iter().zip(&self.accesses).enumerate() {
+            let (Access::Wrote(_), Some(new)) = (access, self.value_at(place)) else { continue };
+            let cell = &self.cells[*index];
             let bytes = |value: &Value| (cell.key.encoded().len() + value.len()) as isize;
             let more = new.as_ref().map_or(0, bytes) - cell.value.as_ref().map_or(0, bytes);
             let (counts, more) = match cell.key.space() {

@@ -5,7 +5,7 @@
 //! has no effects, so a wrong guess costs only a key that is gathered in vain.
 
 use leaseflow_protocol::collection::Misuse;
-use leaseflow_protocol::expiry::StoreTime;
+use leaseflow_protocol::expiry::{CLOCK_TOLERANCE_MS, StoreTime, is_tombstone, kept_until_ms};
 use leaseflow_protocol::feed::Change;
 use leaseflow_protocol::limits::WORKFLOW_KEYS_MAX;
 use leaseflow_protocol::request::Problem;
@@ -80,8 +80,8 @@ pub(crate) struct Transaction<'a> {
     pub(super) explained: Option<Explained>,
     /// As the part began.
     pub(crate) store_time: StoreTime,
-    /// The places of the keys that are deleted even if the writes are discarded.
-    pub(super) expired: Vec<usize>,
+    /// The places of the keys that are deleted even if the writes are discarded, and their tombstones.
+    pub(super) expired: Vec<(usize, Option<Value>)>,
     pub(crate) deadlines: Deadlines,
     /// It has seen a part of a split value, and may depend on the whole.
     pub(crate) is_unproved: bool,
@@ -94,7 +94,7 @@ pub(crate) struct Transaction<'a> {
 pub(crate) struct Deadlines {
     /// The earliest deadline of the keys that it has found alive.
     pub first_alive_ms: Option<u64>,
-    /// The latest deadline for which it has deleted a key, or has not stored one.
+    /// The latest deadline for which it has found a key gone, or has not stored one.
     pub last_passed_ms: u64,
     /// It has asked what a timer's delay counts from.
     pub has_delay: bool,
@@ -103,6 +103,10 @@ pub(crate) struct Deadlines {
 }
 
 impl Deadlines {
+    pub(crate) fn note_passed(&mut self, deadline_ms: u64) {
+        self.last_passed_ms = self.last_passed_ms.max(deadline_ms);
+    }
+
     pub(crate) fn note_end(&mut self, end_ms: u64) {
         self.first_end_ms = Some(self.first_end_ms.map_or(end_ms, |it| it.min(end_ms)));
     }
@@ -224,11 +228,25 @@ impl<'a> Transaction<'a> {
     }
 
     /// `None` if the key is an ungathered key that has not been written.
-    fn value_at(&self, place: usize) -> Option<&Option<Value>> {
+    fn stored_at(&self, place: usize) -> Option<&Option<Value>> {
         match (&self.accesses[place], self.cell(place)) {
             (Access::Wrote(value), _) | (_, Some(Cell { value, .. })) => Some(value),
             (_, None) => None,
         }
+    }
+
+    /// The same as layers see it, to which a tombstone is no value.
+    #[inline]
+    pub(super) fn value_at(&self, place: usize) -> Option<&Option<Value>> {
+        if self.expired_at_ms(place).is_some() { Some(&None) } else { self.stored_at(place) }
+    }
+
+    /// The deadline of a key that holds a tombstone.
+    #[inline]
+    fn expired_at_ms(&self, place: usize) -> Option<u64> {
+        let stored = self.stored_at(place)?.as_deref()?;
+        (is_tombstone(stored) && self.key(place).space() == Space::User)
+            .then(|| kept_until_ms(stored))?
     }
 
     pub(crate) fn gathered_keys(&self) -> impl Iterator<Item = &Key> {
@@ -270,7 +288,7 @@ impl<'a> Transaction<'a> {
             self.chores += 1;
         }
         let is_plain = |place: &usize| {
-            self.value_at(*place).is_some_and(|value| !value.as_deref().is_some_and(Tag::begins))
+            self.stored_at(*place).is_some_and(|value| !value.as_deref().is_some_and(Tag::begins))
         };
         let count = self.named_places.count_ones() as usize + self.named_others.len();
         (count, gathered.filter(is_plain).map(PlainKey))
@@ -389,6 +407,13 @@ impl<'a> Transaction<'a> {
         let place = self.touch(space, name);
         let value = self.value_at(place).cloned();
         self.read_ungathered |= value.is_none();
+        if let Some(deadline_ms) = self.expired_at_ms(place) {
+            // One that is still to come was judged by clocks that have since been put back.
+            let latest = self.store_time.latest;
+            if latest.is_none_or(|it| deadline_ms <= it.after_ms(CLOCK_TOLERANCE_MS)) {
+                self.deadlines.note_passed(deadline_ms);
+            }
+        }
         value
     }
 
@@ -411,7 +436,7 @@ impl<'a> Transaction<'a> {
         }
         let mut cells = self.gathered.iter().rev().map(|index| &self.cells[*index]);
         let like = cells.find(|cell| cell.key.space() == space && are_alike(cell.key.name(), name));
-        Ok(like.and_then(|cell| cell.value.clone()))
+        Ok(like.and_then(|cell| cell.value.clone()).filter(|it| !is_tombstone(it)))
     }
 
     /// Succeeds even without the lease, so that one run discovers many keys.
@@ -427,9 +452,9 @@ impl<'a> Transaction<'a> {
     }
 
     /// A delete that is the engine's and not the run's, so that no abort undoes it.
-    pub(crate) fn delete_regardless(&mut self, space: Space, name: &str) {
-        self.write(space, name, None);
-        self.expired.push(self.cursor);
+    pub(crate) fn delete_regardless(&mut self, name: &str, tombstone: Option<Value>) {
+        self.write(Space::User, name, tombstone.clone());
+        self.expired.push((self.cursor, tombstone));
     }
 
     pub(crate) fn discard_writes(&mut self) {
@@ -438,7 +463,9 @@ impl<'a> Transaction<'a> {
         for access in self.accesses.iter_mut().filter(|access| matches!(access, Access::Wrote(_))) {
             *access = Access::Read;
         }
-        self.expired.iter().for_each(|place| self.accesses[*place] = Access::Wrote(None));
+        for (place, tombstone) in &self.expired {
+            self.accesses[*place] = Access::Wrote(tombstone.clone());
+        }
     }
 
     pub(crate) fn passed_limit(&mut self) -> Option<String> {

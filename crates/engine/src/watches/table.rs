@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use leaseflow_protocol::Value;
 use leaseflow_protocol::access::Bearer;
-use leaseflow_protocol::expiry::deadline_of;
+use leaseflow_protocol::expiry::{deadline_of, is_tombstone};
 use leaseflow_protocol::request::{Answer, Code, Problem};
 use slotmap::SlotMap;
 
@@ -157,7 +157,8 @@ impl Watches {
                 stale_ms = now_ms;
                 continue;
             }
-            if let Some(deadline_ms) = deadline_of(key.space(), value.as_deref()) {
+            let live = value.as_deref().filter(|it| !is_tombstone(it));
+            if let Some(deadline_ms) = deadline_of(key.space(), live) {
                 stale_ms = stale_ms.min(now_ms + deadline_ms.saturating_sub(unix_ms));
             }
             self.readers.add(key, value.as_ref().map_or(0, |value| value.len()), id);

@@ -20,7 +20,7 @@ use futures::TryFutureExt;
 use leaseflow_engine::{Host, Split};
 use leaseflow_net::fan_out::all_or_first_error;
 use leaseflow_protocol::admin::{KeyPage, KeyQuery};
-use leaseflow_protocol::expiry::{is_unexpired, split_deadline};
+use leaseflow_protocol::expiry::{is_tombstone, is_unexpired, split_deadline};
 use leaseflow_protocol::limits::{TIMEOUT_MS_DEFAULT, VALUE_BYTES_MAX};
 use leaseflow_protocol::request::{Answer, Operation, Problem};
 use leaseflow_protocol::store::{Listing, RecordRequest, Reply, Request};
@@ -107,7 +107,8 @@ async fn read_records(shell: &Shell, names: &[String]) -> Result<BTreeMap<Key, V
     let keys = Vec::from_iter(names.iter().map(|name| Key::user(name)));
     let reading = records::read_all(shell.store.as_ref(), &keys);
     let stored = shell.limits.reads.values.take(reading, size).await?;
-    Ok(stored.into_iter().filter_map(|(key, record)| Some((key, record.value?))).collect())
+    let values = stored.into_iter().filter_map(|(key, record)| Some((key, record.value?)));
+    Ok(values.filter(|(_, value)| !is_tombstone(value)).collect())
 }
 
 /// A page as the records have it, less the keys whose deadlines are no later than `now_ms`.

@@ -11,7 +11,7 @@ use futures::stream::{self, FuturesUnordered};
 use leaseflow_engine::{Redo, Scan, Split};
 use leaseflow_net::fan_out::all_or_first_error;
 use leaseflow_protocol::admin::Lease;
-use leaseflow_protocol::expiry::deadline_of;
+use leaseflow_protocol::expiry::{deadline_of, is_tombstone};
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::{RecordRequest, Reply, Request, Store};
 use leaseflow_protocol::{Key, Record, Tenure, Value};
@@ -43,7 +43,8 @@ pub(crate) async fn lease(shell: &Shell, key: Key) -> Result<Lease, Problem> {
         let view = shell.current_view().await?;
         name = view.member(holder).map(|member| member.profile.name.clone());
     }
-    let deadline_ms = deadline_of(key.space(), record.value.as_deref());
+    let deadline_ms =
+        deadline_of(key.space(), record.value.as_deref().filter(|it| !is_tombstone(it)));
     Ok(Lease { holder: name, token: record.token, deadline_ms })
 }
 
