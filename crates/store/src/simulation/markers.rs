@@ -10,7 +10,7 @@ use openraft::{EntryPayload, LogIdOptionExt};
 use super::disk::SimulatedDisk;
 use super::moves::rearrange;
 use super::scripts::{SHAPE, append, call, leads_all, settled};
-use super::world::World;
+use super::world::{World, incompressible};
 use crate::consensus::Entry;
 use crate::shape::{Group, Shape};
 use crate::status::Phase;
@@ -431,4 +431,65 @@ fn a_node_that_is_given_up_on_keeps_its_data_while_another_group_needs_it() {
     world.nodes[0].has_forked.set(true);
     world.start(1);
     world.run_until("condemned it", |world| world.nodes[0].disk.state().condemned.is_some());
+}
+
+/// Node 0 has committed 60 writes, and its table has only the first `flushed`. The others have then
+/// logged 30 in an earlier term, and are now led in a later one. So until the leader names an
+/// entry of that last term, all that it names could be before node 0's last commit in one log.
+fn assert_keeps_a_fork_in_a_later_term(flushed: u64) {
+    let mut world = World::new(1, SHAPE, 64 << 20);
+    world.run_until("settled", |world| world.is_ready() && leads_all(world, 0));
+    let restart = |world: &mut World, node: usize| {
+        world.kill(&[node]);
+        world.start(node);
+        world.run_for(5000);
+    };
+    let header = |world: &World, node: usize| world.nodes[node].disk.header(JOURNALS).unwrap();
+    world.run_for(1000);
+    let disk = world.nodes[1].disk.clone();
+    let durable = disk.state().durable.clone();
+    let marks = disk.state().marks.clone();
+    world.kill(&[2]);
+    restart(&mut world, 0);
+    for sequence in 1..=60 {
+        call(&mut world, &[0, 1], append(sequence)).unwrap();
+        if sequence == flushed {
+            restart(&mut world, 0);
+        }
+    }
+    world.run_for(300);
+    world.kill(&[0, 1]);
+    let own = header(&world, 0);
+
+    disk.state().durable = durable;
+    disk.state().marks = marks;
+    [1, 2].into_iter().for_each(|node| world.start(node));
+    world.run_for(5000);
+    // They are long, so that the leader needs several messages for them.
+    for sequence in (1..=30).map(Sequence) {
+        let write = JournalRequest::Append { sequence, entry: incompressible(200 << 10) };
+        call(&mut world, &[1, 2], Request::Journal(Tenure(1), write)).unwrap();
+    }
+    assert!(header(&world, 1).last < own.committed);
+    while header(&world, 1).last < own.last {
+        let leader = header(&world, 1).hard_state().leadership().unwrap().node_id;
+        restart(&mut world, leader.into());
+    }
+
+    // The other groups have forked too, and node 0 may win their elections.
+    world.nodes.iter().for_each(|node| node.may_stop_a_replica.set(true));
+    world.start(0);
+    world.run_for(5000);
+    assert_eq!(header(&world, 0).last, own.last, "some of its history was erased");
+    assert_eq!(world.status(0).unwrap().groups[1].phase, Phase::Stopped);
+}
+
+#[test]
+fn a_leader_that_probes_a_forked_log_truncates_no_committed_entry() {
+    assert_keeps_a_fork_in_a_later_term(0);
+}
+
+#[test]
+fn a_forked_log_takes_no_entry_of_an_earlier_term_after_its_own() {
+    assert_keeps_a_fork_in_a_later_term(12);
 }

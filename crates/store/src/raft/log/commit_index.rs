@@ -8,6 +8,7 @@ use std::convert::Infallible;
 use std::io;
 use std::time::Duration;
 
+use openraft::LogIdOptionExt;
 use tokio::time::sleep;
 
 use super::Log;
@@ -62,6 +63,19 @@ impl Log {
         } else {
             self.change_durably(|_| ()).await
         }
+    }
+
+    /// Whether it has another entry at the index of `id`, and knows that entry to be committed.
+    pub(crate) fn has_committed_instead(&self, id: LogId) -> bool {
+        let state = self.state.lock();
+        let Header { purged, last, committed, .. } = state.header;
+        let own = |index: u64| {
+            let kept = last.filter(|last| (purged.next_index()..=last.index).contains(&index));
+            kept.map(|last| state.index.id_at(index, last))
+        };
+        // While a snapshot is being installed, the log may still have the entries that lost to it.
+        committed.is_some_and(|it| id.index <= it.index && own(it.index) == Some(it))
+            && own(id.index).is_some_and(|own| own != id)
     }
 
     /// For an entry that is committed. One leader has one log.

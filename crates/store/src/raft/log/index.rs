@@ -39,6 +39,12 @@ impl Index {
         leaders.filter_map(|ids| ids.last().copied()).collect()
     }
 
+    /// The id of the entry at `index`, which a log that ends with `last` must have.
+    pub(crate) fn id_at(&self, index: u64, last: LogId) -> LogId {
+        let next = self.0.get(self.0.partition_point(|landmark| landmark.id.index < index));
+        LogId { index, ..next.map_or(last, |landmark| landmark.id) }
+    }
+
     pub fn push(&mut self, landmark: Landmark) {
         let last = self.0.last().map(|last| last.id);
         assert!(last <= Some(landmark.id), "a landmark is at the end of the log");

@@ -79,7 +79,8 @@ impl Validator {
         };
         check_term(vote, own_vote)?;
         check_index(position)?;
-        // Since a start, Raft may have applied less than is known to be committed.
+        // Since a start, Raft may have applied less than is known to be committed. It would truncate
+        // those entries at the first that differs, even if that fits one log with the last of them.
         let header = self.log.header();
         let committed = applied.max(header.committed);
         // A deposed leader may well have entries that lost. A current one cannot.
@@ -87,7 +88,7 @@ impl Validator {
             && vote >= own_vote
             && Some(vote) >= header.vote
             && vote.leader_id >= committed.leader_id
-            && !fit_one_log(position, committed)
+            && (!fit_one_log(position, committed) || self.log.has_committed_instead(position))
         {
             return Err(self.fork.found_overruled(self.group, committed, vote.leader_id));
         }
