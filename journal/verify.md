@@ -318,11 +318,15 @@ All ran at once, with a load average of 30 to 150 on 32 cores.
 | 40 fresh seeds for each of the store's simulations, at `cd0fce39` | All passed. |
 
 In `faults:disks`, a node said that it was ready before it had read a spoiled file. It stopped a second later, just as the next fault spoiled a second node of the three.
-The store then waited for an operator, so that run's history was not judged. We read that as the right answer to two bad disks, from the logs alone. The check is unchanged, and was not run again.
+The store then waited for an operator, so that run's history was not judged. We read that as the right answer to two bad disks, from the logs alone. The check is unchanged.
+It was run again at `ca208c81`, at a load average of 45 to 140, and **held**: 20 faults in 379 s, 135,875 jobs judged, and every recovery within 15 s.
 
 ## Two failures on a crowded machine
 
-`make test` of `5819561f` ran beside another, at a load average of up to 120 on 32 cores. Two tests failed, and both passed in that other run, of a later commit. Neither cause is mended.
+`make test` of `5819561f` ran beside another, at a load average of up to 120 on 32 cores. Two tests failed, and both passed in that other run, of a later commit.
 
 - `a_copy_that_is_kept_by_the_feed_stays_right_across_faults`, seed 661400398: no worker took over within 31 s of the kill of a store node and a worker. The five promises were kept.
+  The seed fixes the faults and not the timing, and that run's logs are gone. At `ca208c81` the seed passed 7 times of 7 at a load average of up to 140. At a lower priority than that load, it failed in the same way once in 5 runs, and kept the promises.
+  In that run the takeover was not what was slow: the new leaders had every worker resent or recovered within 0.6 s of the kill. But the cluster was short of CPU. It took 39 s to start, where it takes 7, and committed about 20 jobs a second of the 400 offered.
+  Record groups kept missing their answers and electing leaders, so the probe's write to the hot keys outlasted its 30 s. We take the first failure for the same starvation. The test is unchanged, and can fail so again on a starved machine.
 - `a_power_cut_at_any_point_of_a_migration_a_sealing_or_an_expiry_loses_no_row`: one image did not open, since a generation's file was "missing or has changed". It failed in 4 runs of 641. The test took its image of the folder before its lock, so a thread with an old image could overwrite the names that a later sync had noted, and the next image then lacked a durable file. With the lock first, 850 runs passed.
