@@ -106,7 +106,7 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [Requests that had started timed out behind a saturated journal](new-burst-outlasts-its-timeout.md). **Open in part.**
 - [The test of accepted code filled gigabytes on a large machine, and timed out at random](new-deploy-test-grew-with-the-cores.md)
 - [`import` and `restore` failed if their link slowed so much that no batch got through](new-batches-crowd-each-other-out.md). **Open in part.**
-- [A group that went back to before a spread filled it lost keys of any age](new-child-goes-back-to-before-it-was-filled.md). **Open in part.**
+- [A group that went back to before a spread filled it lost keys of any age](new-child-goes-back-to-before-it-was-filled.md)
 - [A cluster that starts cold near its peak was thought to stay behind](new-cold-start-near-the-peak.md). Not a bug.
 - [With a worker of another cluster among its URLs, a command did half of its work there](new-commands-span-two-clusters.md)
 - [A copy of a PostgreSQL server confirmed commits under its source's name, and a failover lost them](new-copy-counts-as-a-standby.md)
@@ -443,5 +443,6 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [A proxy that retried a 503 paid twice](r3-15-retrying-proxy-pays-twice.md)
 - [A rollback dropped newer workflows in silence](r3-15-rollback-drops-workflows.md)
 - [The dashboard paid twice, and showed one token's data to the next](r3-15-dashboard-pays-twice.md)
-- [The store's commands lost more than their operator was told](r3-10-commands-lose-more-than-they-say.md). **Open in part.**
+- [The store's commands lost more than their operator was told](r3-10-commands-lose-more-than-they-say.md)
+- [A leader truncated committed entries of a forked log, before the fork was found](r3-forked-log-is-truncated.md)
 - [What these fixes cost](r3-what-the-fixes-cost.md)

@@ -49,7 +49,7 @@ so no program can serve them. Nor could the parent have known: up to the loss, t
 for ever in the second, and a spread then frees no disk, which is half of its purpose. Any longer wait only moves the moment. A founding group loses as much if the disk that is left was being rebuilt, but from an old copy it loses only the writes since.
 If that copy is from before the child was created, no disk has any of the child, and it does not start at all. A backup is the remedy for each.
 
-`a_child_that_goes_on_from_an_old_copy_of_a_disk_loses_no_key_from_before_it` shows it, and is expected to fail.
+`a_child_that_goes_on_from_an_old_copy_of_a_disk_loses_no_key_from_before_it` showed it. `go-on-without` [now refuses that loss](r3-10-commands-lose-more-than-they-say.md), unless it is told to accept it.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # A stopped replica's history cannot be put back in service once its group has moved
 
-This is open. No data is erased, but the writes that only that replica has stay out of service.
+This is [closed since](r3-10-commands-lose-more-than-they-say.md), by a simpler means than any below.
 
 ## How it showed
 
@@ -34,4 +34,4 @@ So the command was taken out before any release. A right one must stop the other
 
 ## Test
 
-`an_operator_can_keep_the_history_of_a_stopped_replica_that_was_moved_away` follows the runbook after the move, and is expected to fail. The runbook says to choose first.
+`an_operator_can_keep_the_history_of_a_stopped_replica_that_was_moved_away` follows the runbook after the move, and was expected to fail.

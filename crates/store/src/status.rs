@@ -121,6 +121,10 @@ pub struct GroupStatus {
     pub handover: Option<Handover>,
     /// The nodes that it cannot go on without.
     pub awaiting: Vec<NodeIndex>,
+    /// Set if the disks that have reported are from before a split filled it. To go on from them
+    /// would lose keys of any age: up to one in this many of all the store's keys.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub would_lose_one_key_in: Option<usize>,
     /// Why it is waiting, what an operator can do, and what that risks.
     pub advice: Option<String>,
 }

@@ -203,9 +203,14 @@ pub(crate) struct GoOnArgs {
     /// Confirm that acknowledged writes which only that node has will be lost.
     #[arg(long, required = true)]
     accept_data_loss: bool,
+    /// Go on even though this group would lose keys of any age, which then read as absent.
+    /// The refusal names such groups.
+    #[arg(long, value_name = "GROUP", value_delimiter = ',')]
+    accept_lost_keys: Vec<String>,
 }
 
-pub(crate) async fn go_on_without(GoOnArgs { index, access, .. }: GoOnArgs) -> Result<()> {
+pub(crate) async fn go_on_without(args: GoOnArgs) -> Result<()> {
+    let GoOnArgs { index, access, accept_lost_keys, .. } = args;
     let store = access.connect().await?;
     let is_awaited = |status: leaseflow_store::NodeStatus| {
         status.awaiting().contains(&index) || status.index == index && status.has_stopped_replicas()
@@ -214,6 +219,7 @@ pub(crate) async fn go_on_without(GoOnArgs { index, access, .. }: GoOnArgs) -> R
         store.status().await.into_values().flatten().any(is_awaited),
         "no replica is waiting for store node {index}, so nothing was changed"
     );
+    store.accept_lost_keys(&accept_lost_keys).await?;
     for (told, reply) in store.go_on_without(index).await {
         if let Err(error) = reply
             && told != index

@@ -4,6 +4,7 @@ use std::fs;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 use leaseflow_cluster::{Cluster, Node, Role, Spec};
 use leaseflow_store::{Client, NodeStatus};
@@ -66,6 +67,18 @@ impl Lab {
         move || copies.iter().zip(self.folders(node)).for_each(|(from, folder)| copy(from, &folder))
     }
 
+    fn empty(&self, nodes: &[usize]) {
+        let folders = nodes.iter().flat_map(|node| self.folders(*node));
+        folders.for_each(|folder| fs::remove_dir_all(folder).unwrap());
+    }
+
+    async fn assert_has(&self, numbers: Range<u32>) {
+        for number in numbers {
+            let value = self.test.worker(0).get(&format!("key-{number}")).await;
+            assert_eq!(value, Some(json!(number)), "key-{number}");
+        }
+    }
+
     async fn write(&self, numbers: Range<u32>) {
         for number in numbers {
             self.test.worker(0).put(&format!("key-{number}"), json!(number)).await;
@@ -110,4 +123,37 @@ async fn no_group_is_split_beside_a_replica_that_has_stopped() {
     lab.command("stores spread --record-groups 12").fails_saying("choose a history first");
     assert!(lab.command("stores replace 0 3").stderr.contains("Keep its folder"));
     lab.command("stores spread --record-groups 12").succeeds();
+}
+
+#[tokio::test]
+async fn the_history_of_a_stopped_node_can_be_kept_after_it_is_replaced_and_the_store_has_split() {
+    let lab = Lab::start().await;
+    lab.command("stores spread --record-groups 9").succeeds();
+    lab.fork().await;
+    assert!(lab.command("stores replace 0 3").stderr.contains("Keep its folder"));
+    lab.command("stores spread --record-groups 12").succeeds();
+
+    // As the runbook has it.
+    let worker = lab.test.cluster.node("worker-0").unwrap();
+    worker.stop().unwrap();
+    lab.kill(&[0, 1, 2, 3]);
+    lab.empty(&[1, 2, 3]);
+    fs::remove_file(lab.folders(0)[0].join("chart")).unwrap();
+    lab.restart(&[0, 1, 2, 3]).await;
+    worker.start().await.unwrap();
+    // With no placement map, a child is known only once its parent has started, and is then awaited too.
+    lab.until(1, "meta to wait", |status| {
+        let advice = status.groups.first().and_then(|meta| meta.advice.as_ref());
+        advice.is_some_and(|advice| advice.contains("no disk has"))
+    })
+    .await;
+    eventually("the worker to serve the chosen history", async || {
+        lab.command("go-on-without 1 --accept-data-loss");
+        let asked = lab.test.worker(0).request(Method::GET, "/v1/keys/key-0");
+        asked.timeout(Duration::from_secs(1)).send().await.ok()?.status().is_success().then_some(())
+    })
+    .await;
+    lab.assert_has(0..30).await;
+    lab.command("stores spread --record-groups 12").succeeds();
+    lab.assert_has(0..30).await;
 }

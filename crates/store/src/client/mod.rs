@@ -18,6 +18,7 @@ use std::sync::{Arc, Mutex};
 
 use futures::FutureExt;
 use futures::future::{self, BoxFuture, join_all};
+use itertools::Itertools;
 use leaseflow_net::tls::Transport;
 use leaseflow_protocol::store::{
     Groups, Incarnation, JournalRequest, Layout, MetaRequest, PendingHealth, PendingRaise,
@@ -141,6 +142,46 @@ impl Client {
         node: NodeIndex,
     ) -> BTreeMap<NodeIndex, Result<(), Unavailable>> {
         self.ask_all(Purpose::GoOnWithout(node)).await
+    }
+
+    /// Call it before [`Client::go_on_without`], which starts no other group that
+    /// [would lose keys of any age](crate::GroupStatus::would_lose_one_key_in). Those keys then read
+    /// as absent. It fails, and tells no node, unless `accepted` names all such groups and no others.
+    pub async fn accept_lost_keys(&self, accepted: &[String]) -> Result<(), Unavailable> {
+        self.directory.survey().await;
+        let (mut shares, mut replicas) = (BTreeMap::new(), Vec::new());
+        let groups = self.directory.groups();
+        for status in self.status().await.into_values().flatten() {
+            for replica in status.groups {
+                let Some(share) = replica.would_lose_one_key_in else { continue };
+                let group = groups.iter().find(|group| group.to_string() == replica.name);
+                replicas.extend(group.map(|group| (status.index, *group)));
+                shares.insert(replica.name, share);
+            }
+        }
+        if !shares.keys().all(|name| accepted.contains(name)) {
+            let losses =
+                shares.iter().map(|(name, it)| format!("{name} (up to 1/{it} of all keys)"));
+            return Err(Unavailable(format!(
+                "this may lose keys of any age, and not only the last writes, so nothing was \
+                 changed. The disks that have answered are from before a split filled {}. Start a \
+                 node with a newer disk, or restore a backup. To have those keys read as absent \
+                 instead, add --accept-lost-keys {}",
+                losses.format(" and "),
+                shares.keys().format(",")
+            )));
+        }
+        if let Some(name) = accepted.iter().find(|name| !shares.contains_key(*name)) {
+            return Err(Unavailable(format!(
+                "no replica of {name} says that it would lose keys, so nothing was changed; leave \
+                 it out of --accept-lost-keys"
+            )));
+        }
+        for (node, group) in replicas {
+            let told = self.directory.ask::<()>(node, Purpose::AcceptLostKeys(group));
+            told.await.map_err(|error| Unavailable(format!("{error}; run this again")))?;
+        }
+        Ok(())
     }
 
     async fn ask_all<T: serde::de::DeserializeOwned>(

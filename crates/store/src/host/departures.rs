@@ -1,7 +1,8 @@
 //! Closing and erasing the replicas that have moved to other nodes, while this one runs.
 //!
 //! None is erased until [a member is seen to have all that it had](crate::rollback::forks). Those that
-//! missed their moves go together or not at all, so that a node with another history keeps the whole of it.
+//! missed their moves go together or not at all, and none goes while any replica has stopped. So a node
+//! with another history keeps the whole of it, which an operator needs to put that history back.
 
 use std::io;
 use std::sync::Arc;
@@ -41,15 +42,15 @@ impl Host {
             };
             slot.is_superseded.store(is_superseded, Ordering::Relaxed);
             let is_due = is_superseded && needed_at.elapsed() >= GRACE;
-            if is_due && (has_seen_its_move || self.has_one_history()) {
+            let is_compared = || has_seen_its_move || self.uncompared().is_empty();
+            if is_due && is_compared() && !self.has_a_stopped_replica() {
                 return Ok(());
             }
         }
     }
 
-    fn has_one_history(&self) -> bool {
-        self.uncompared().is_empty()
-            && self.replicas().iter().all(|replica| replica.fork().reason().is_none())
+    fn has_a_stopped_replica(&self) -> bool {
+        self.replicas().iter().any(|replica| replica.fork().reason().is_some())
     }
 
     /// The groups that have moved away, and are not yet known to have all that this node has.

@@ -348,6 +348,10 @@ impl Host {
                 self.replicas().iter().for_each(|replica| replica.go_on_without(node));
                 caller.send(&()).await
             }
+            Purpose::AcceptLostKeys(group) => {
+                self.replica(group).inspect(|replica| replica.accept_lost_keys());
+                caller.send(&()).await
+            }
             Purpose::Testimony => {
                 for (group, entry) in caller.receive::<Testimony>().await? {
                     self.replica(group).inspect(|replica| replica.hear_witness(entry));

@@ -105,6 +105,9 @@ pub enum Purpose {
     Testimony,
     /// The caller sends the revision and the length of a pause in healing, and the node the pause.
     Pause,
+    /// The node's replica of this group may go on though it lacks old keys. The node sends `()`.
+    /// Only a node whose status has shown that lack is asked, so no earlier release ever is.
+    AcceptLostKeys(Group),
 }
 
 impl Purpose {

@@ -132,9 +132,8 @@ fn an_operator_can_keep_the_history_of_a_node_that_was_replaced() {
     world.run_until("recalled its version", |world| version(world) == raised_floor);
 }
 
-/// Only the journals fork, so the node erases its other replicas as it is removed.
+/// Only the journals fork, but no other disk will have the node's other groups.
 #[test]
-#[should_panic(expected = "known issue")]
 fn an_operator_can_keep_the_history_of_a_stopped_replica_that_was_moved_away() {
     let mut world = forget(with_a_bystander(1 << 10), [append(1)], 300);
     world.nodes[0].may_stop_a_replica.set(true);
@@ -148,5 +147,5 @@ fn an_operator_can_keep_the_history_of_a_stopped_replica_that_was_moved_away() {
     keep_the_history_of_node_0(&mut world);
     world.run_for(10_000);
     assert_eq!(has_the_write(&mut world), Some(true));
-    assert!(world.is_ready(), "known issue: no disk has the groups that did not fork");
+    assert!(world.is_ready(), "no disk has the groups that did not fork");
 }

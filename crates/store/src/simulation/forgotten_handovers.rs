@@ -18,6 +18,7 @@ use crate::control::desired::DesiredPlacement;
 use crate::control::placement::Founding;
 use crate::membership::Nodes;
 use crate::shape::{Group, NodeIndex, Shape};
+use crate::status::Phase;
 use crate::{Client, GroupCounts};
 
 const PARENT: Group = Group::Records(Shard(0));
@@ -38,11 +39,12 @@ fn play(world: &mut World, script: impl AsyncFnOnce(Client) + 'static) {
 }
 
 fn with_keys(shape: Shape, joiners: NodeIndex) -> World {
-    let mut world = World::with_joiners(0, shape, 1 << 10, joiners);
-    if shape.replicas == 1 {
-        // Balancing would move another group's only replica to the disk that is put back.
-        world = world.without_healing();
-    }
+    let world = World::with_joiners(0, shape, 1 << 10, joiners);
+    // Balancing would move another group's only replica to the disk that is put back.
+    put_keys(if shape.replicas == 1 { world.without_healing() } else { world })
+}
+
+fn put_keys(mut world: World) -> World {
     play(&mut world, async |client| {
         join_all(keys().map(async |key| put(&client, &key, "old".into()).await)).await;
     });
@@ -85,12 +87,37 @@ fn put_back(world: &mut World, node: usize, copy: Durable) {
 }
 
 fn go_on_without(world: &mut World, node: NodeIndex) {
+    give_up_on(world, node);
+    world.run_until("became ready", World::is_ready);
+}
+
+fn give_up_on(world: &mut World, node: NodeIndex) {
     world.run_for(3000);
     play(world, async move |client| {
         client.status().await;
         client.go_on_without(node).await;
     });
-    world.run_until("became ready", World::is_ready);
+}
+
+fn accept_lost_keys(world: &mut World, group: Group) {
+    play(world, async move |client| client.accept_lost_keys(&[group.to_string()]).await.unwrap());
+}
+
+fn assert_refuses(world: &mut World, accepted: &[Group], why: &'static str) {
+    let accepted = Vec::from_iter(accepted.iter().map(Group::to_string));
+    play(world, async move |client| {
+        let refusal = client.accept_lost_keys(&accepted).await.unwrap_err().0;
+        assert!(refusal.contains(why), "{refusal}");
+    });
+}
+
+/// The child's replica at `node` must still be waiting, and say why.
+fn assert_warns_of_lost_keys(world: &mut World, node: usize) {
+    world.run_for(5000);
+    let groups = world.status(node).unwrap().groups;
+    let child = groups.into_iter().find(|group| group.name == CHILD.to_string()).unwrap();
+    assert_eq!((child.phase, child.would_lose_one_key_in), (Phase::Waiting, Some(2)));
+    assert!(child.advice.unwrap().contains("1/2 of all keys"));
 }
 
 /// Gives how many keys a succession left with their values. After it every key must take writes,
@@ -255,6 +282,7 @@ fn keys_that_no_disk_has_are_served_as_absent_only_on_an_operators_word() {
     let mut world = go_back_across_a_handover(1);
     world.run_for(5000);
     assert_eq!(world.status(1).unwrap().awaiting(), [1].into());
+    accept_lost_keys(&mut world, CHILD);
     go_on_without(&mut world, 1);
     succeed(&mut world, 2);
 }
@@ -273,9 +301,51 @@ fn a_parent_saves_how_far_its_child_must_be_before_it_drops_its_copies() {
 
 /// Every replica had them, so the parent could not tell that it should keep its copies.
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_child_that_goes_on_from_an_old_copy_of_a_disk_loses_no_key_from_before_it() {
-    let mut world = go_back_across_a_handover(1);
-    go_on_without(&mut world, 1);
-    assert_eq!(succeed(&mut world, 2), KEYS, "known issue: its parent has dropped them");
+    let mut world = with_keys(UNREPLICATED, 0);
+    begin_handover(&mut world, [1].into());
+    let copy = disk(&world, 1);
+    hand_over(&mut world, PARENT, CHILD, [1].into());
+    let newest = disk(&world, 1);
+    put_back(&mut world, 1, copy);
+    assert_warns_of_lost_keys(&mut world, 1);
+    assert_refuses(&mut world, &[], "records-1 (up to 1/2 of all keys)");
+    assert_refuses(&mut world, &[PARENT], "add --accept-lost-keys records-1");
+    assert_refuses(&mut world, &[PARENT, CHILD], "no replica of records-0");
+    // As an earlier release's command would, which knows of no such refusal.
+    give_up_on(&mut world, 1);
+    assert_warns_of_lost_keys(&mut world, 1);
+
+    put_back(&mut world, 1, newest);
+    world.run_until("became ready", World::is_ready);
+    assert_eq!(succeed(&mut world, 2), KEYS);
+}
+
+/// The other two replicas are dead, or have come back empty.
+#[test]
+fn an_operator_is_warned_of_lost_keys_before_giving_up_on_any_node() {
+    for are_emptied in [false, true] {
+        // Balancing would move the journals to those nodes too, and no disk would have them.
+        let mut world = put_keys(World::with_joiners(0, SHAPE, 1 << 10, 3).without_healing());
+        world.run_until("became ready", World::is_ready);
+        begin_handover(&mut world, [3, 4, 5].into());
+        let copy = disk(&world, 5);
+        hand_over(&mut world, PARENT, CHILD, [3, 4, 5].into());
+        world.kill(&[3, 4]);
+        put_back(&mut world, 5, copy);
+        if are_emptied {
+            [3, 4].into_iter().for_each(|node| put_back(&mut world, node, Durable::default()));
+        }
+        assert_warns_of_lost_keys(&mut world, 5);
+        [3, 4].into_iter().for_each(|node| give_up_on(&mut world, node));
+        assert_warns_of_lost_keys(&mut world, 5);
+
+        if !are_emptied {
+            [3, 4].into_iter().for_each(|node| put_back(&mut world, node, Durable::default()));
+            world.run_for(3000);
+        }
+        accept_lost_keys(&mut world, CHILD);
+        go_on_without(&mut world, 3);
+        assert!(succeed(&mut world, 2) < KEYS);
+    }
 }

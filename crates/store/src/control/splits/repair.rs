@@ -80,7 +80,7 @@ impl Client {
             if held == end {
                 return Ok(());
             }
-            // Its replicas started only because an operator accepted the loss.
+            // Its replicas started only because an operator gave up these keys, or every node that knew of them.
             if !known.child(child).is_some_and(Child::has_copies) {
                 tracing::error!(
                     "{parent} has dropped what it gave {child}, so some keys are lost altogether; \

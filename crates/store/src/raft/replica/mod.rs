@@ -160,6 +160,8 @@ impl Replica {
         if let advice @ Some(_) = self.fork_advice() {
             (status.phase, status.leader, status.advice) = (Phase::Stopped, None, advice);
             status.awaiting.clear();
+        } else if self.lacks_old_keys() {
+            status.warn_of_lost_keys(self.context.identity.shape, self.group);
         }
         status
     }

@@ -11,7 +11,7 @@ use crate::membership::Nodes;
 use crate::raft::context::Context;
 use crate::raft::{Raft, leader_in_touch};
 use crate::rollback::startup::{Obstacle, Startup};
-use crate::shape::{Group, NodeIndex};
+use crate::shape::{Group, NodeIndex, Shape};
 use crate::status::{GroupStatus, Handover, Phase};
 
 /// A leader that has been out of touch for this long is not reported as one.
@@ -62,8 +62,21 @@ impl GroupStatus {
                 ) => nodes.clone(),
                 Some(Obstacle::NeverCreated) | None => Vec::new(),
             },
+            would_lose_one_key_in: None,
             advice: obstacle.and_then(|obstacle| advice(obstacle, context.disk.quarantine())),
         }
+    }
+
+    /// For a replica of `group` that lacks old keys. It says nothing while no obstacle is shown.
+    pub(super) fn warn_of_lost_keys(&mut self, shape: Shape, group: Group) {
+        let Some(advice) = &mut self.advice else { return };
+        let share = shape.generation_end(group);
+        self.would_lose_one_key_in = Some(share);
+        *advice += &format!(
+            ". The disks that have answered are from before a split filled {group}, so to go on from \
+             them may also lose keys of any age: up to 1/{share} of all keys. If no newer disk is \
+             left, restore a backup"
+        );
     }
 }
 

@@ -21,6 +21,10 @@ pub(crate) struct Standing {
     pub(super) abandoned: Mutex<Nodes>,
     /// Whom an operator gave up on in the boot before, if that ended only because it was found stale.
     pub(super) given_up_before: Nodes,
+    /// Whether every log that it last heard of ends before the group had the keys that its parent has dropped.
+    pub(super) lacks_old_keys: AtomicBool,
+    /// Whether an operator has given those keys up, for this start only.
+    pub(super) may_lose_old_keys: AtomicBool,
     /// Whether it has begun an incarnation, since it started or an operator last abandoned a node.
     pub(super) has_drawn: AtomicBool,
     /// Set if it trusts its disk though some voter is silent. See [`witnesses`](crate::rollback::witnesses).
@@ -43,6 +47,8 @@ impl Standing {
             startup,
             abandoned: Mutex::default(),
             given_up_before,
+            lacks_old_keys: false.into(),
+            may_lose_old_keys: false.into(),
             has_drawn: false.into(),
             follows_from: OnceLock::new(),
             waiting_since: OnceLock::new(),

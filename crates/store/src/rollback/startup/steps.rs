@@ -155,6 +155,7 @@ impl Replica {
             sleep(POLL_INTERVAL).await;
         }
         let mut reports = self.gather_reports().await?;
+        self.check_for_old_keys(&reports);
         let abandoned = self.standing.abandoned.lock().clone();
         // It is read afresh, since a founder that has been consulted has said so by then.
         // `--create` founds no added group, so there it hides no lost log.
@@ -176,11 +177,13 @@ impl Replica {
             }
             let committed_membership = self.context.directory.membership(self.group);
             reports.entry(me).and_modify(|own| own.committed_membership = committed_membership);
+            // An old disk may only now have heard that the parent has dropped its copies.
+            self.check_for_old_keys(&reports);
         }
         let target = startup::target(&reports, &abandoned, &created_again());
-        if target.as_ref().is_ok_and(|target| self.may_lack_old_keys(target))
-            && abandoned.is_empty()
-        {
+        let may_lose_them =
+            self.standing.may_lose_old_keys.load(Ordering::Relaxed) && !abandoned.is_empty();
+        if target.as_ref().is_ok_and(|it| it.unanimous) && self.lacks_old_keys() && !may_lose_them {
             let voters = self.context.directory.membership(self.group).voters;
             return Ok(Err(Obstacle::Lost(voters.into_iter().collect())));
         }
@@ -195,11 +198,26 @@ impl Replica {
         Ok(target)
     }
 
-    /// Whether every log ends before the group had the keys that its parent has since dropped.
-    fn may_lack_old_keys(&self, target: &CatchUpTarget) -> bool {
-        let placement = self.context.directory.placement();
+    /// Notes whether every log ends before the group had the keys that its parent has since dropped.
+    /// With no log at all, the group cannot start, whatever an operator accepts.
+    fn check_for_old_keys(&self, reports: &Reports) {
+        let (placement, end) =
+            (self.context.directory.placement(), startup::highest(reports).position);
         let filled_by = placement.added.get(&self.group).and_then(|founding| founding.filled_by);
-        target.unanimous && target.position < filled_by
+        self.standing.lacks_old_keys.store(end.is_some() && end < filled_by, Ordering::Relaxed);
+    }
+
+    /// Whether to go on from the disks that have reported would lose keys of any age.
+    pub(crate) fn lacks_old_keys(&self) -> bool {
+        self.standing.lacks_old_keys.load(Ordering::Relaxed) && self.startup() != Startup::Voting
+    }
+
+    /// An operator's word counts only for a loss that was there to be seen.
+    pub(crate) fn accept_lost_keys(&self) {
+        if self.lacks_old_keys() {
+            tracing::warn!(group = %self.group, "an operator gave up on keys of any age");
+            self.standing.may_lose_old_keys.store(true, Ordering::Relaxed);
+        }
     }
 
     /// Its own, and those of the witnesses that answer. One with an absurd term counts as silent.
