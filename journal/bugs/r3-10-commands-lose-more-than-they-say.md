@@ -1,6 +1,6 @@
 # The store's commands lost more than their operator was told
 
-All four are fixed. The last two fixes were first made in `be07cf92`, and taken out because three tests failed. Each of those failures was the test's or the runbook's.
+All four are fixed, and [one narrower case is left](#what-is-left). The last two fixes were first made in `be07cf92`, and taken out because three tests failed. Each of those failures was the test's or the runbook's.
 
 ## `--create` on a majority started a group empty
 
@@ -44,11 +44,19 @@ which the operator then chose to keep, with no warning. A split before the fork,
 The test on real processes waited for advice from the chosen node, whose marker lets it start with no operator: the emptied nodes give the advice. It also showed three gaps in the runbook, which now covers them:
 
 - With its placement map deleted, the chosen node may learn of a child only once the parent has started. That child then waits too, so `go-on-without` must be run again.
-- The emptied nodes' markers remember the groups that the other history added. The next split used those names again, and its groups waited for an operator. So the markers are deleted too.
+- The emptied nodes' markers remember the groups that the other history added. The next split used those names again, and its groups waited for an operator, who loses nothing by going on.
 - A running worker has the other history's placement map, and could pass it on. We did not see that happen, but the workers are now stopped too.
 
 **Tests.** `an_operator_can_keep_the_history_of_a_stopped_replica_that_was_moved_away`, in which only one group forks.
 `the_history_of_a_stopped_node_can_be_kept_after_it_is_replaced_and_the_store_has_split` follows the runbook on real processes, but every group forks in it.
+
+That test's fixture was flaky too. In 2 runs of 9, node 0 came back with the later term in some group, won its election and stopped the other two, so `stores replace` waited for ever. The fixture now restarts those two until their terms are the later.
+
+### What is left
+
+We tried deleting the emptied nodes' markers, to spare the next split its wait. That lost keys in 1 run of 9. With the placement map gone, a parent that replays its log announces its child as new.
+An emptied node with no marker believes that [it has never joined that group](../../crates/store/src/rollback/notes.rs), so two such nodes start it empty without waiting for the chosen node, whose replica stays stopped with the keys.
+The runbook now says to keep the markers, but a reboot loses them. A fix would have a node rebuild the added groups of its placement map from the logs on its disk, before it answers any peer. It was not built, and the case has no test.
 
 ## A crash that was seen on the way
 

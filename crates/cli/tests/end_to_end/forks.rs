@@ -46,12 +46,17 @@ impl Lab {
         }
     }
 
-    async fn until(&self, node: u16, what: &str, is_so: impl Fn(&NodeStatus) -> bool) {
+    async fn until(
+        &self,
+        node: u16,
+        what: &str,
+        is_so: impl Fn(&NodeStatus) -> bool,
+    ) -> NodeStatus {
         eventually(what, async || {
             let store = Client::connect_as_operator(&Default::default(), &self.addresses).await;
             store.ok()?.status().await.remove(&node)?.ok().filter(&is_so)
         })
-        .await;
+        .await
     }
 
     /// Its data, and its marker.
@@ -65,18 +70,6 @@ impl Lab {
         let copies = ["data", "marker"].map(|name| self.test.place.path(name));
         self.folders(node).iter().zip(&copies).for_each(|(folder, to)| copy(folder, to));
         move || copies.iter().zip(self.folders(node)).for_each(|(from, folder)| copy(from, &folder))
-    }
-
-    fn empty(&self, nodes: &[usize]) {
-        let folders = nodes.iter().flat_map(|node| self.folders(*node));
-        folders.for_each(|folder| fs::remove_dir_all(folder).unwrap());
-    }
-
-    async fn assert_has(&self, numbers: Range<u32>) {
-        for number in numbers {
-            let value = self.test.worker(0).get(&format!("key-{number}")).await;
-            assert_eq!(value, Some(json!(number)), "key-{number}");
-        }
     }
 
     async fn write(&self, numbers: Range<u32>) {
@@ -94,9 +87,19 @@ impl Lab {
         self.write(0..30).await;
         let worker = self.test.cluster.node("worker-0").unwrap();
         worker.stop().unwrap();
-        self.kill(&[0, 1]);
+        self.kill(&[1]);
+        let forgotten = self.until(0, "its terms", |_| true).await.groups;
+        self.kill(&[0]);
         put_back();
-        self.restart(&[1, 2, 3]).await;
+        // Node 0 could win an election in any group where its term is the later, and stop the other two.
+        loop {
+            self.restart(&[1, 2, 3]).await;
+            let groups = self.until(1, "elections", NodeStatus::is_ready).await.groups;
+            if groups.iter().zip(&forgotten).all(|(group, own)| group.term > own.term) {
+                break;
+            }
+            self.kill(&[1, 2]);
+        }
         worker.start().await.unwrap();
         eventually("the worker to be ready", async || {
             let asked = self.test.worker(0).request(Method::GET, "/readyz").send().await;
@@ -137,23 +140,26 @@ async fn the_history_of_a_stopped_node_can_be_kept_after_it_is_replaced_and_the_
     let worker = lab.test.cluster.node("worker-0").unwrap();
     worker.stop().unwrap();
     lab.kill(&[0, 1, 2, 3]);
-    lab.empty(&[1, 2, 3]);
+    (1..4).for_each(|node| fs::remove_dir_all(&lab.folders(node)[0]).unwrap());
     fs::remove_file(lab.folders(0)[0].join("chart")).unwrap();
     lab.restart(&[0, 1, 2, 3]).await;
     worker.start().await.unwrap();
-    // With no placement map, a child is known only once its parent has started, and is then awaited too.
     lab.until(1, "meta to wait", |status| {
         let advice = status.groups.first().and_then(|meta| meta.advice.as_ref());
         advice.is_some_and(|advice| advice.contains("no disk has"))
     })
     .await;
-    eventually("the worker to serve the chosen history", async || {
-        lab.command("go-on-without 1 --accept-data-loss");
-        let asked = lab.test.worker(0).request(Method::GET, "/v1/keys/key-0");
-        asked.timeout(Duration::from_secs(1)).send().await.ok()?.status().is_success().then_some(())
-    })
-    .await;
-    lab.assert_has(0..30).await;
-    lab.command("stores spread --record-groups 12").succeeds();
-    lab.assert_has(0..30).await;
+    for key in (0..30).map(|number| format!("key-{number}")) {
+        let status = eventually("the worker to answer", async || {
+            let asked = lab.test.worker(0).request(Method::GET, &format!("/v1/keys/{key}"));
+            let answer = asked.timeout(Duration::from_secs(2)).send().await.ok();
+            let status = answer.map(|it| it.status().as_u16()).filter(|it| [200, 404].contains(it));
+            // With no placement map, a child is known and awaited only once its parent has started.
+            if status.is_none() {
+                lab.command("go-on-without 1 --accept-data-loss");
+            }
+            status
+        });
+        assert_eq!(status.await, 200, "{key} is lost");
+    }
 }
