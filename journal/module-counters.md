@@ -49,9 +49,13 @@ Interpreted runs on a busy machine, best of 20 rounds, in µs of CPU. The check 
 
 No run with zod, `uuid`, `nanoid` or `bignumber.js` was aborted, in 1,000 each. The rehearsals' own bookkeeping, which parses effects into trees, is not tuned.
 
+## The plain counter is still refused at deploy
+
+With rehearsals alone, `++last` would deploy, and then abort real payments for good. So `compile/counters.rs` refuses what one file shows for certain: the result of `++` on a top-level variable, on a field of an instance that the top level keeps, or in a closure that it keeps. It follows no flow, since it need not be complete, and it refuses none of the 58 sound programs. A counter that is only used as the module loads, from a named function, is refused wrongly, and needs `allowAtLoad`.
+
 ## What gives way
 
-- A counter shows at its first run, in a test or in `dev`, and no longer at deploy. If it reaches production, those runs abort with no effects, and their ids keep that outcome.
+- Any other counter shows at its first run, in a test or in `dev`, and no longer at deploy. If it reaches production, those runs abort with no effects, and their ids keep that outcome.
 - A count that is meant to start again, as in `line:${++line}`, makes the very effects of a mistake. It is aborted until it moves into `run` or is allowed. Code from before cluster version 26 is never checked.
 - Not found: a counter that shows only in a third run, one that only makes a later run abort or skip a write, one on a branch that is chosen at random, and one that is only added to a key's own value.
 - A trace is learned from a run in which the module's change made no difference. Other values on the same path are checked only once in 1,024 runs.

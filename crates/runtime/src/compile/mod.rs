@@ -8,6 +8,7 @@ mod allowances;
 mod classes;
 mod commonjs;
 mod constants;
+mod counters;
 mod defaults;
 mod effects;
 mod enums;
@@ -77,7 +78,7 @@ pub fn compile(entry: &Path) -> Result<Bundle, CompileError> {
         added.map_err(|flaw| flaw.in_file(&sources[stand_in.importer], &sources))?;
     }
     let misplaced = order::misplaced(&units, &dropped).map(|(place, why)| (place, why.to_owned()));
-    if let Some(found) = misplaced {
+    if let Some(found) = misplaced.or_else(|| counters::refused(&units)) {
         return refusal(found);
     }
     let bundle = Bundle { modules: commonjs::link(&units), sources }.marked_as_new();
@@ -123,7 +124,15 @@ fn add_stand_in(stand_in: &StandIn, units: &mut Vec<Unit>) -> Result<(), Flaw> {
     let imports = usage.wanted.keys().map(|it| (it.clone(), file.clone())).collect();
     let module = Module { name, code, imports, origins: Vec::new() };
     let (loading, allowances) = Default::default();
-    units.push(Unit { module, format, usage, loading, allowances, has_search: false });
+    units.push(Unit {
+        module,
+        format,
+        usage,
+        loading,
+        allowances,
+        has_search: false,
+        counter: None,
+    });
     Ok(())
 }
 
@@ -173,8 +182,7 @@ fn compile_file(
     if let Some(doubt) = doubt.filter(|it| !it.extremes.into_iter().all(agrees)) {
         return Err(unclear(doubt.why));
     }
-    let transpile::Output { mut code, origins, format, usage, mut loading, allowances, has_search } =
-        output;
+    let transpile::Output { mut code, origins, format, usage, mut loading, .. } = output;
     // What a package does as it loads is taken to be its own affair.
     if is_in_package(file) {
         loading.effects = <_>::default();
@@ -221,7 +229,8 @@ fn compile_file(
         }
     }
     let module = Module { name, code, imports, origins };
-    Ok(Unit { module, format, usage, loading, allowances, has_search })
+    let transpile::Output { allowances, has_search, counter, .. } = output;
+    Ok(Unit { module, format, usage, loading, allowances, has_search, counter })
 }
 
 fn is_in_package(file: &Path) -> bool {

@@ -53,6 +53,38 @@ fn is_counter(ending: &Ending, file: &str) -> bool {
         && aborted_saying(ending, "exception", &format!("allowAtLoad({file:?})"))
 }
 
+/// As a package, in which the deploy looks for no counter.
+fn load_unseen(source: &str) -> Sandbox {
+    let files = [
+        ("main.ts", "export * from 'app'"),
+        ("node_modules/app/index.ts", &format!("{IMPORT} {source}")),
+    ];
+    Sandbox::load(&compile_files(&files).unwrap(), Limits::default()).unwrap()
+}
+
+#[test]
+fn a_plain_counter_fails_the_deploy() {
+    for (top_level, id) in [
+        ("let last = 0", "++last"),
+        ("let last = 0; const next = () => last++", "next()"),
+        ("let last = 0; function next() { return last += 1 }", "next()"),
+        ("const state = { n: 0 }", "state.n++"),
+        ("const ids = { n: 0, next() { return ++this.n } }", "ids.next()"),
+        ("class Ids { n = 0; next() { return ++this.n } } const ids = new Ids()", "ids.next()"),
+        (
+            "class Ids { #n; constructor() { this.#n = 0 } next() { return ++this.#n } } const ids = new Ids()",
+            "ids.next()",
+        ),
+        ("class Ids { static n = 0; static next() { return ++this.n } }", "Ids.next()"),
+        ("function make() { let n = 0; return () => ++n } const next = make()", "next()"),
+    ] {
+        let main = main_with(&format!("tx.put(`receipt:${{{id}}}`, a)"));
+        let refusal = compile_files(&[("main.ts", &format!("{IMPORT} {top_level}; {main}"))]).err();
+        let refusal = refusal.map(|it| it.to_string()).unwrap_or_default();
+        assert!(refusal.contains("this counter outlives its function"), "{top_level}: {refusal}");
+    }
+}
+
 /// How many keys three runs leave. Each must commit.
 fn keys_after_runs(top_level: &str, body: &str) -> usize {
     let (mut sandbox, mut keys) =
@@ -91,8 +123,8 @@ fn a_run_that_takes_an_id_from_a_counter_of_its_module_is_aborted() {
     let mut missed = Vec::new();
     for (top_level, id) in cases(include_str!("counters/lasting.txt")) {
         let body = format!("tx.put(`receipt:${{{id}}}`, a)");
-        let ending = shop(&mut load(&format!("{top_level}; {}", main_with(&body))), "7", 0);
-        missed.extend((!is_counter(&ending, "main.ts")).then_some((top_level, id, ending)));
+        let ending = shop(&mut load_unseen(&format!("{top_level}; {}", main_with(&body))), "7", 0);
+        missed.extend((!is_counter(&ending, "app")).then_some((top_level, id, ending)));
         assert_eq!(keys_after_runs(&format!("{ALLOWANCE} {top_level}"), &body), 1, "{top_level}");
     }
     assert!(missed.is_empty(), "{missed:#?}");
@@ -119,8 +151,8 @@ fn a_counter_is_found_in_any_effect_and_beside_anything() {
         "if (tx.take('stock', 5) < 5) abort('no_funds'); tx.put(`receipt:${++n}`, a)",
         "if (tx.get(`receipt:${++n}`)) abort('taken'); tx.put(`receipt:${n}`, a)",
     ] {
-        let ending = shop(&mut load(&format!("let n = 0; {}", main_with(body))), "7", 0);
-        assert!(is_counter(&ending, "main.ts"), "{body}: {ending:?}");
+        let ending = shop(&mut load_unseen(&format!("let n = 0; {}", main_with(body))), "7", 0);
+        assert!(is_counter(&ending, "app"), "{body}: {ending:?}");
     }
 }
 
@@ -131,10 +163,11 @@ fn a_counter_that_remembers_each_requests_number_is_found() {
         "if (known.has(a.order)) abort('again'); known.set(a.order, 1); tx.put(`r:${++n}`, a)",
         "if (!tx.get(a.wallet)) abort('unknown'); tx.put(`r:${known[a.order] ??= ++n}`, a)",
     ] {
-        let mut sandbox = load(&format!("let n = 0, known = new Map(); {}", main_with(body)));
+        let mut sandbox =
+            load_unseen(&format!("let n = 0, known = new Map(); {}", main_with(body)));
         for arguments in [r#"{"wallet":"w","order":"o-9"}"#, r#"{"wallet":"w","order":9}"#] {
             let ending = shop(&mut sandbox, arguments, 0);
-            assert!(is_counter(&ending, "main.ts"), "{body}: {ending:?}");
+            assert!(is_counter(&ending, "app"), "{body}: {ending:?}");
         }
     }
 }
@@ -166,7 +199,10 @@ fn a_cache_or_a_count_within_a_run_commits_as_if_nothing_had_checked_it() {
 #[test]
 fn a_counter_is_found_in_any_file_and_allowed_where_run_is() {
     for (name, text) in [
-        ("ids.ts", "class Ids { n = 0 } const ids = new Ids(); export default () => ++ids.n"),
+        (
+            "ids.ts",
+            "class Ids { n = 0 } const ids = new Ids(); export default () => ids.n = ids.n + 1",
+        ),
         ("ids.js", "module.exports = () => ++module.exports.n; module.exports.n = 0"),
         ("node_modules/ids/index.js", "var n = 0; module.exports = (prefix) => prefix + ++n"),
     ] {
@@ -188,12 +224,12 @@ fn a_counter_is_found_in_any_file_and_allowed_where_run_is() {
 #[test]
 fn no_trace_commits_a_run_that_counts() {
     let main = main_with("tx.put(a ? 'receipt:' + ++n : 'plain', 1)");
-    let mut sandboxes = [load(&format!("let n = 0; {main}"))];
+    let mut sandboxes = [load_unseen(&format!("let n = 0; {main}"))];
     let tracing = Tracing { learns_in_background: false, ..Tracing::default() };
     let traces = Sandbox::trace(&mut sandboxes, tracing).unwrap();
     for _ in 0..20 {
         assert_eq!(shop(&mut sandboxes[0], "false", 0), committed("null"));
-        assert!(is_counter(&shop(&mut sandboxes[0], "true", 0), "main.ts"));
+        assert!(is_counter(&shop(&mut sandboxes[0], "true", 0), "app"));
     }
     let stats = &traces.stats()[0];
     assert_eq!((stats.traced, stats.differences), (19, 0));
