@@ -4,6 +4,7 @@ use std::fs;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
 
 use leaseflow_cluster::{Cluster, Node, Role, Spec};
 use leaseflow_store::{Client, NodeStatus};
@@ -45,12 +46,17 @@ impl Lab {
         }
     }
 
-    async fn until(&self, node: u16, what: &str, is_so: impl Fn(&NodeStatus) -> bool) {
+    async fn until(
+        &self,
+        node: u16,
+        what: &str,
+        is_so: impl Fn(&NodeStatus) -> bool,
+    ) -> NodeStatus {
         eventually(what, async || {
             let store = Client::connect_as_operator(&Default::default(), &self.addresses).await;
             store.ok()?.status().await.remove(&node)?.ok().filter(&is_so)
         })
-        .await;
+        .await
     }
 
     /// Its data, and its marker.
@@ -81,9 +87,19 @@ impl Lab {
         self.write(0..30).await;
         let worker = self.test.cluster.node("worker-0").unwrap();
         worker.stop().unwrap();
-        self.kill(&[0, 1]);
+        self.kill(&[1]);
+        let forgotten = self.until(0, "its terms", |_| true).await.groups;
+        self.kill(&[0]);
         put_back();
-        self.restart(&[1, 2, 3]).await;
+        // Node 0 could win an election in any group where its term is the later, and stop the other two.
+        loop {
+            self.restart(&[1, 2, 3]).await;
+            let groups = self.until(1, "elections", NodeStatus::is_ready).await.groups;
+            if groups.iter().zip(&forgotten).all(|(group, own)| group.term > own.term) {
+                break;
+            }
+            self.kill(&[1, 2]);
+        }
         worker.start().await.unwrap();
         eventually("the worker to be ready", async || {
             let asked = self.test.worker(0).request(Method::GET, "/readyz").send().await;
@@ -110,4 +126,40 @@ async fn no_group_is_split_beside_a_replica_that_has_stopped() {
     lab.command("stores spread --record-groups 12").fails_saying("choose a history first");
     assert!(lab.command("stores replace 0 3").stderr.contains("Keep its folder"));
     lab.command("stores spread --record-groups 12").succeeds();
+}
+
+#[tokio::test]
+async fn the_history_of_a_stopped_node_can_be_kept_after_it_is_replaced_and_the_store_has_split() {
+    let lab = Lab::start().await;
+    lab.command("stores spread --record-groups 9").succeeds();
+    lab.fork().await;
+    assert!(lab.command("stores replace 0 3").stderr.contains("Keep its folder"));
+    lab.command("stores spread --record-groups 12").succeeds();
+
+    // As the runbook has it.
+    let worker = lab.test.cluster.node("worker-0").unwrap();
+    worker.stop().unwrap();
+    lab.kill(&[0, 1, 2, 3]);
+    (1..4).for_each(|node| fs::remove_dir_all(&lab.folders(node)[0]).unwrap());
+    fs::remove_file(lab.folders(0)[0].join("chart")).unwrap();
+    lab.restart(&[0, 1, 2, 3]).await;
+    worker.start().await.unwrap();
+    lab.until(1, "meta to wait", |status| {
+        let advice = status.groups.first().and_then(|meta| meta.advice.as_ref());
+        advice.is_some_and(|advice| advice.contains("no disk has"))
+    })
+    .await;
+    for key in (0..30).map(|number| format!("key-{number}")) {
+        let status = eventually("the worker to answer", async || {
+            let asked = lab.test.worker(0).request(Method::GET, &format!("/v1/keys/{key}"));
+            let answer = asked.timeout(Duration::from_secs(2)).send().await.ok();
+            let status = answer.map(|it| it.status().as_u16()).filter(|it| [200, 404].contains(it));
+            // With no placement map, a child is known and awaited only once its parent has started.
+            if status.is_none() {
+                lab.command("go-on-without 1 --accept-data-loss");
+            }
+            status
+        });
+        assert_eq!(status.await, 200, "{key} is lost");
+    }
 }
