@@ -1,0 +1,91 @@
+package leaseflow;
+
+import java.net.http.HttpClient;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import javax.net.ssl.SSLContext;
+
+/** The workers that a client knows, and what its calls have learned of them. */
+final class Cluster {
+  final List<Worker> workers;
+  final Routes routes;
+  final RetryBudget budget = new RetryBudget();
+  final Codec codec;
+  final long timeoutMs;
+
+  /** Staying with one worker keeps this client's keys together. Clients start apart. */
+  final AtomicInteger preferred;
+
+  /**
+   * The patience that receiving, and opening the feed, have lately needed. A loop that began each
+   * call afresh would hang up on a slow cluster for ever.
+   */
+  final Map<Verb, Long> neededMs = new ConcurrentHashMap<>();
+
+  volatile boolean isClosed;
+
+  Cluster(Config config) {
+    if (!Text.isVisibleAscii(config.token)) {
+      throw new IllegalArgumentException(
+          "a token is made of visible ASCII characters, with no line break");
+    } else if (config.urls.isEmpty()) {
+      throw new IllegalArgumentException("give the URL of at least one worker");
+    }
+    SSLContext tls = Trust.context(config.caFile);
+    // HTTP/2 is not served, and the JDK would ask for it on each connection.
+    HttpClient http =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY)
+            .sslContext(tls)
+            .build();
+    workers =
+        config.urls.stream()
+            .map(url -> new Worker(url, http, tls, config.token, config.isBatching))
+            .toList();
+    routes = new Routes(workers);
+    codec = config.codec;
+    timeoutMs = config.timeout.toMillis();
+    preferred = new AtomicInteger(ThreadLocalRandom.current().nextInt(workers.size()));
+  }
+
+  Call call(Request request) {
+    return call(request, timeoutMs);
+  }
+
+  Call call(Request request, long withinMs) {
+    Call call = new Call(this, request, Time.nowMs() + withinMs);
+    call.step();
+    return call;
+  }
+
+  /** For loops, which an interrupt ends as it ends any other wait. */
+  Answer await(Request request, long withinMs) throws InterruptedException {
+    try {
+      return call(request, withinMs).await();
+    } catch (LeaseflowException e) {
+      if (Thread.interrupted()) {
+        throw new InterruptedException();
+      }
+      throw e;
+    }
+  }
+
+  /** Whether the cluster is known to be there, and so is worth waiting for. */
+  boolean hasAnswered() {
+    return workers.stream().anyMatch(worker -> worker.hasAnswered);
+  }
+
+  /** Whether a loop should wait and go on after this. */
+  boolean outlasts(LeaseflowException failure) {
+    return failure.willPass() && !isClosed;
+  }
+
+  void close() {
+    isClosed = true;
+    workers.forEach(Worker::close);
+  }
+}

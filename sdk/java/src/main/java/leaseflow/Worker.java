@@ -1,0 +1,212 @@
+package leaseflow;
+
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.net.http.HttpClient;
+import java.net.http.HttpTimeoutException;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
+import javax.net.ssl.SSLContext;
+
+/**
+ * One worker's address, and one attempt at it.
+ *
+ * <p>Nothing is sent to an address until it has answered as a worker does. So a wrong address is
+ * told from a lost answer, and certainly had no effects.
+ *
+ * <p>A request goes by the batched protocol if it can, and otherwise by plain HTTP. That is chosen
+ * before any of it is sent, so an attempt is never more than one copy.
+ */
+final class Worker {
+  private static final int GREETING_MS = 2000;
+  private static final long UPGRADE_PAUSE_MS = 1000;
+  private static final CompletableFuture<Void> NO_WAIT = CompletableFuture.completedFuture(null);
+
+  final String url;
+  volatile boolean hasAnswered;
+
+  /** When it last failed a request. Routes from before then are void. */
+  volatile long failedMs = -1;
+
+  private final HttpClient http;
+  private final SSLContext tls;
+  private final String token;
+  private final boolean isBatching;
+  private volatile Connection connection;
+
+  // These are guarded by this.
+  private CompletableFuture<Answer> greeting;
+  private CompletableFuture<Void> upgrading = NO_WAIT;
+  private boolean isClosed;
+
+  /** Set while the last upgrade has failed: when to try another. */
+  private long retryMs;
+
+  Worker(String address, HttpClient http, SSLContext tls, String token, boolean isBatching) {
+    this.url = root(address);
+    this.http = http;
+    this.tls = tls;
+    // Only a secured worker takes a token, so one sent in the clear could only be stolen.
+    this.token = url.startsWith("https:") ? token : "";
+    this.isBatching = isBatching;
+  }
+
+  private static String root(String address) {
+    String advice = "\"" + address + "\" is not a worker's URL, such as " + Config.URL_DEFAULT;
+    try {
+      URI url = new URI(address.strip());
+      String scheme = String.valueOf(url.getScheme()).toLowerCase(Locale.ROOT);
+      if (!scheme.matches("https?") || url.getHost() == null || url.getPort() > 0xffff) {
+        throw new RefusedException("bad_address", advice, null, null);
+      }
+      String port = url.getPort() < 0 ? "" : ":" + url.getPort();
+      return scheme + "://" + url.getHost() + port + url.getRawPath().replaceAll("/$", "");
+    } catch (URISyntaxException e) {
+      throw new RefusedException("bad_address", advice, null, e);
+    }
+  }
+
+  /** When a worker is asked to give up: a little before we do, so that we hear why. */
+  static long toldMs(long timeoutMs) {
+    return Math.max(0, timeoutMs - timeoutMs / 10);
+  }
+
+  /**
+   * Gives the worker's answer, or one that stands for there being none. It asks {@code mayLeave}
+   * just before the request leaves.
+   */
+  CompletableFuture<Answer> attempt(
+      Request request, long patienceMs, long deadlineMs, BooleanSupplier mayLeave) {
+    if (!hasAnswered) {
+      return Time.within(greet(), deadlineMs - Time.nowMs(), silence(new TimeoutException(), false))
+          .thenCompose(
+              failure ->
+                  hasAnswered
+                      ? attempt(request, patienceMs, deadlineMs, mayLeave)
+                      : CompletableFuture.completedFuture(failure));
+    }
+    long endMs = Math.min(Time.nowMs() + patienceMs, deadlineMs);
+    if (!Frames.fits(request)) {
+      return send(request, null, endMs, deadlineMs, mayLeave);
+    } else if (isConnected() || !isBatching) {
+      return send(request, connection, endMs, endMs, mayLeave);
+    }
+    // A proxy may leave an upgrade hanging, so half of the time is kept for plain HTTP.
+    return Time.within(connect(), (endMs - Time.nowMs()) / 2, null)
+        .thenCompose(ignored -> send(request, connection, endMs, endMs, mayLeave));
+  }
+
+  private CompletableFuture<Answer> send(
+      Request request, Connection batched, long endMs, long latestEndMs, BooleanSupplier mayLeave) {
+    long nowMs = Time.nowMs();
+    if (endMs <= nowMs || !mayLeave.getAsBoolean()) {
+      return CompletableFuture.completedFuture(silence(new TimeoutException(), false));
+    }
+    CompletableFuture<Answer> call = batched == null ? null : batched.call(request, endMs - nowMs);
+    if (call != null) {
+      return call.exceptionally(failure -> silence(cause(failure), true));
+    }
+    return Exchange.send(http, url, token, request, endMs - nowMs, latestEndMs - nowMs)
+        .exceptionally(
+            failure ->
+                silence(
+                    cause(failure),
+                    request.verb() != Verb.CHANGES && Exchange.mayHaveArrived(cause(failure))));
+  }
+
+  /**
+   * Checks that a worker is there, by how it refuses a call that does not exist. Calls that start
+   * together share one greeting, which gives the reason if none is.
+   */
+  private synchronized CompletableFuture<Answer> greet() {
+    if (greeting == null || greeting.isDone()) {
+      greeting =
+          Exchange.send(http, url, token, Request.of(Verb.GREET, ""), GREETING_MS, GREETING_MS)
+              .handle(
+                  (answer, failure) -> {
+                    if (failure == null && answer.status.equals("refused")) {
+                      hasAnswered = true;
+                    }
+                    return silence(
+                        failure == null
+                            ? new IOException("it is not a Leaseflow worker")
+                            : cause(failure),
+                        false);
+                  });
+    }
+    return greeting;
+  }
+
+  boolean isConnected() {
+    Connection current = connection;
+    return current != null && current.isOpen();
+  }
+
+  /** Starts to make a batched connection. Gives what to wait for, unless the last try failed. */
+  synchronized CompletableFuture<Void> connect() {
+    if (isBatching
+        && !isClosed
+        && !isConnected()
+        && upgrading.isDone()
+        && Time.nowMs() >= retryMs) {
+      upgrading =
+          CompletableFuture.runAsync(this::upgrade, task -> Time.daemon("dialler", task).start());
+    }
+    return retryMs == 0 ? upgrading : NO_WAIT;
+  }
+
+  private void upgrade() {
+    try {
+      var headers = Exchange.headers("/v1/batch", "*/*", token);
+      Connection opened = Connection.open(URI.create(url + "/v1/batch"), headers, tls, GREETING_MS);
+      boolean isLate;
+      synchronized (this) {
+        retryMs = 0;
+        hasAnswered = true;
+        connection = opened;
+        isLate = isClosed;
+      }
+      if (isLate) {
+        close();
+      }
+    } catch (IOException | RuntimeException e) {
+      // Plain HTTP is used meanwhile, and reports any lasting cause.
+      synchronized (this) {
+        retryMs = Time.nowMs() + UPGRADE_PAUSE_MS;
+      }
+    }
+  }
+
+  void close() {
+    synchronized (this) {
+      isClosed = true;
+    }
+    Optional.ofNullable(connection)
+        .ifPresent(it -> it.close(new IOException("the client is closed")));
+  }
+
+  private static Throwable cause(Throwable failure) {
+    return failure instanceof CompletionException && failure.getCause() != null
+        ? cause(failure.getCause())
+        : failure;
+  }
+
+  private Answer silence(Throwable failure, boolean mayHaveArrived) {
+    String status = mayHaveArrived ? "unknown" : "refused";
+    if (failure instanceof TimeoutException || failure instanceof HttpTimeoutException) {
+      return Answer.problem(status, "timeout", url + ": it did not answer in time");
+    }
+    String unnamed = failure instanceof ConnectException ? "cannot connect" : failure.toString();
+    return Answer.problem(
+        status,
+        "unavailable",
+        url + ": " + Objects.requireNonNullElse(failure.getMessage(), unnamed));
+  }
+}
