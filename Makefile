@@ -8,7 +8,7 @@ PYTHON_READY := target/python/installed
 
 export PATH := $(PATH):$(or $(CARGO_HOME),$(HOME)/.cargo)/bin
 
-.PHONY: build optimized demo dist dist-test test test-rust test-typescript test-python test-go program-for-tests planted promises audit setup
+.PHONY: build optimized demo dist dist-test test test-rust test-typescript test-python test-go test-java program-for-tests planted promises audit setup
 .NOTPARALLEL:
 
 ## Leaves the one program at target/release/leaseflow.
@@ -34,7 +34,7 @@ dist-test: dist
 	packaging/test
 
 ## Formatting, lints and every test.
-test: test-rust test-typescript test-python test-go
+test: test-rust test-typescript test-python test-go test-java
 
 # The tests of traces import zod.
 test-rust: setup node_modules
@@ -62,6 +62,9 @@ test-go: program-for-tests
 	cd sdk/go && ! gofmt -l . | grep . && go vet ./... && go test -race -count=1 ./...
 	cd tools/outside-check && ! gofmt -l . | grep . && go vet . && go test -count=1 .
 	cd tools/promise-check/sdk-clients && ! gofmt -l . | grep . && go vet .
+
+test-java: program-for-tests
+	cd sdk/java && mvn --batch-mode --no-transfer-progress -Plint spotless:check test
 
 # Built as `cargo test` builds it, so that nothing is compiled twice.
 program-for-tests: setup

@@ -93,7 +93,7 @@ paths:
                   result: {}
                   writes:
                     type: array
-                    items: { type: object, properties: { key: { type: string }, sortKey: { $ref: "#/components/schemas/SortKey" }, value: {}, expiresAtMs: { type: integer }, deleted: { const: true } } }
+                    items: { type: object, properties: { key: { type: string }, sortKey: { $ref: "#/components/schemas/SortKey" }, value: {}, expiresAtMs: { type: integer, format: int64 }, deleted: { const: true } } }
                   events:
                     type: array
                     items: { type: object, properties: { topic: { type: string }, value: {} } }
@@ -101,7 +101,7 @@ paths:
                     type: array
                     items:
                       type: object
-                      properties: { workflow: { type: string }, arguments: {}, atMs: { type: integer }, id: { type: [string, "null"] } }
+                      properties: { workflow: { type: string }, arguments: {}, atMs: { type: integer, format: int64 }, id: { type: [string, "null"] } }
         default: { $ref: "#/components/responses/NoOutcome" }
 
   /v1/outcomes/{id}:
@@ -146,9 +146,9 @@ paths:
             schema:
               type: object
               properties:
-                max: { type: integer, minimum: 1, maximum: 10000, default: 100 }
-                waitMs: { type: integer, minimum: 0, maximum: 60000, default: 0 }
-                leaseMs: { type: integer, minimum: 1, maximum: 43200000, default: 30000 }
+                max: { type: integer, format: int64, minimum: 1, maximum: 10000, default: 100 }
+                waitMs: { type: integer, format: int64, minimum: 0, maximum: 60000, default: 0 }
+                leaseMs: { type: integer, format: int64, minimum: 1, maximum: 43200000, default: 30000 }
       responses:
         "200":
           description: Each is offered again, with the same id, unless it is acknowledged within `leaseMs`.
@@ -218,8 +218,8 @@ paths:
                     required: [id, attempt]
                     properties:
                       id: { type: string }
-                      attempt: { type: integer, minimum: 1, maximum: 65535 }
-                leaseMs: { type: integer, minimum: 0, maximum: 43200000 }
+                      attempt: { type: integer, format: int64, minimum: 1, maximum: 65535 }
+                leaseMs: { type: integer, format: int64, minimum: 0, maximum: 43200000 }
       responses:
         "200":
           description: Those that are `lost` have been delivered again or acknowledged, or are out of reach.
@@ -267,7 +267,7 @@ paths:
             schema:
               type: object
               properties:
-                max: { type: integer, minimum: 1, maximum: 10000, default: 10 }
+                max: { type: integer, format: int64, minimum: 1, maximum: 10000, default: 10 }
       responses:
         "200":
           description: As of a moment ago. Some may be leased.
@@ -308,7 +308,7 @@ paths:
           schema: { type: boolean, default: false }
         - name: limit
           in: query
-          schema: { type: integer, minimum: 1, maximum: 1000, default: 100 }
+          schema: { type: integer, format: int64, minimum: 1, maximum: 1000, default: 100 }
         - $ref: "#/components/parameters/Timeout"
       responses:
         "200":
@@ -328,7 +328,7 @@ paths:
       responses:
         "200":
           description: The key has a value.
-          content: { application/json: { schema: { $ref: "#/components/schemas/Pair" } } }
+          content: { application/json: { schema: { $ref: "#/components/schemas/KeyValue" } } }
         "404": { $ref: "#/components/responses/Absent" }
         default: { $ref: "#/components/responses/NoOutcome" }
 
@@ -351,7 +351,7 @@ paths:
                 prefix: { $ref: "#/components/schemas/SortKey" }
                 after: { $ref: "#/components/schemas/SortKey", description: The `next` of the page before. }
                 reverse: { type: boolean, default: false }
-                limit: { type: integer, minimum: 1, maximum: 1000, default: 100 }
+                limit: { type: integer, format: int64, minimum: 1, maximum: 1000, default: 100 }
       responses:
         "200":
           description: It has `next` if it is full. A key with a plain value is refused.
@@ -426,7 +426,7 @@ paths:
       x-scope: deploy
       summary: Deploy the code of an earlier deployment again, under a new number
       parameters:
-        - { name: number, in: path, required: true, schema: { type: integer } }
+        - { name: number, in: path, required: true, schema: { type: integer, format: int64 } }
         - name: allow_removing
           in: query
           description: Whether it may lack workflows that are served now.
@@ -469,7 +469,7 @@ paths:
           description: >
             The schema is that of each line. A failure breaks the stream off. With
             `Accept: application/jsonl; end=marked`, one more line, `{"end":true}`, ends a whole one.
-          content: { application/jsonl: { schema: { $ref: "#/components/schemas/Pair" } } }
+          content: { application/jsonl: { schema: { $ref: "#/components/schemas/KeyValue" } } }
         default: { $ref: "#/components/responses/NoOutcome" }
 
   /v1/dead-letters:
@@ -562,8 +562,8 @@ paths:
               required: [url]
               properties:
                 url: { type: string, description: "`file:///a/shared/folder` or `s3://bucket/prefix`." }
-                keepMs: { type: integer, minimum: 1000, description: "With none, an archive keeps what it did, and a new one 30 days." }
-                revision: { type: integer, description: "If the archive's is another by now, nothing changes." }
+                keepMs: { type: integer, format: int64, minimum: 1000, description: "With none, an archive keeps what it did, and a new one 30 days." }
+                revision: { type: integer, format: int64, description: "If the archive's is another by now, nothing changes." }
       responses:
         "200":
           description: It is on, and has waited up to 4 s for the cut after which the feed begins. It can be restored once it has `latestMs`.
@@ -574,7 +574,7 @@ paths:
       x-scope: admin
       summary: Turn the archive off
       parameters:
-        - { name: revision, in: query, description: "If the archive's is another by now, nothing changes.", schema: { type: integer } }
+        - { name: revision, in: query, description: "If the archive's is another by now, nothing changes.", schema: { type: integer, format: int64 } }
         - { name: abandonStandby, in: query, description: "End the lease though the archive cannot be reached to tell the standby, which must never be promoted.", schema: { type: boolean } }
       responses:
         "200":
@@ -664,7 +664,7 @@ paths:
         - name: Leaseflow-Seen-Revision
           in: header
           description: If the window was set after this revision of the view, nothing changes.
-          schema: { type: integer, minimum: 0 }
+          schema: { type: integer, format: int64, minimum: 0 }
         - $ref: "#/components/parameters/Timeout"
       requestBody:
         description: Give the time now, less the length, as the horizon. It can never be lowered.
@@ -1095,17 +1095,17 @@ components:
       description: >
         When the id was first sent, in Unix milliseconds. The same on each retry.
         With an id window, it is required to run or to cancel.
-      schema: { type: integer }
+      schema: { type: integer, format: int64 }
     Replaces:
       name: Leaseflow-Replaces
       in: header
       description: Unless the deployment with this number is current, nothing is deployed.
-      schema: { type: integer, minimum: 0 }
+      schema: { type: integer, format: int64, minimum: 0 }
     Timeout:
       name: Leaseflow-Timeout-Ms
       in: header
       description: Bounds the wait, and does not cancel the work.
-      schema: { type: integer, minimum: 0, default: 10000 }
+      schema: { type: integer, format: int64, minimum: 0, default: 10000 }
 
   headers:
     Replayed:
@@ -1227,14 +1227,14 @@ components:
       minItems: 1
       maxItems: 8
       items: { type: [string, number] }
-    Pair:
+    KeyValue:
       type: object
       required: [key, value]
       properties:
         sortKey: { $ref: "#/components/schemas/SortKey", description: "In an export, for an entry of a collection." }
         key: { type: string }
         value: {}
-        expiresAtMs: { type: integer, description: "In an export, for a key with a deadline." }
+        expiresAtMs: { type: integer, format: int64, description: "In an export, for a key with a deadline." }
     KeyPage:
       type: object
       required: [keys, next]
@@ -1251,13 +1251,13 @@ components:
       required: [holder, token]
       properties:
         holder: { type: [string, "null"] }
-        token: { type: integer }
-        expiresAtMs: { type: integer, description: "The deadline of its value, if that has one." }
+        token: { type: integer, format: int64 }
+        expiresAtMs: { type: integer, format: int64, description: "The deadline of its value, if that has one." }
     Deployed:
       type: object
       required: [deployment, workflows]
       properties:
-        deployment: { type: integer }
+        deployment: { type: integer, format: int64 }
         workflows: { $ref: "#/components/schemas/Names" }
     Deployments:
       type: object
@@ -1270,8 +1270,8 @@ components:
             type: object
             required: [id, deployed_unix_ms, digest, has_code, note]
             properties:
-              id: { type: integer }
-              deployed_unix_ms: { type: integer }
+              id: { type: integer, format: int64 }
+              deployed_unix_ms: { type: integer, format: int64 }
               digest: { type: string, description: The same for deployments of the same code. }
               has_code: { type: boolean, description: Whether it can be rolled back to. }
               note:
@@ -1286,9 +1286,9 @@ components:
       required: [name, tenure, ready, serving, workflows, view, departed, hot_keys]
       properties:
         name: { type: string }
-        tenure: { type: [integer, "null"] }
+        tenure: { type: [integer, "null"], format: int64 }
         ready: { type: boolean }
-        serving: { type: integer, description: The deployment that it has loaded. }
+        serving: { type: integer, format: int64, description: The deployment that it has loaded. }
         workflows: { $ref: "#/components/schemas/Names" }
         queries: { $ref: "#/components/schemas/Names", description: Those of the workflows that only read. }
         view: { $ref: "#/components/schemas/View" }
@@ -1296,32 +1296,32 @@ components:
           $ref: "#/components/schemas/Names"
           description: The last few workers that it saw go within the hour, and not come back.
         hot_keys: { type: array, items: { $ref: "#/components/schemas/HotKey" } }
-        store_progress: { type: integer, description: Changes while long messages are crossing between it and the store. }
+        store_progress: { type: integer, format: int64, description: Changes while long messages are crossing between it and the store. }
     View:
       type: object
       required:
         [revision, members, tenures_begun, suspects, deployment, cut, is_cut_open, id_window, forget_ids_before_ms]
       properties:
-        revision: { type: integer }
+        revision: { type: integer, format: int64 }
         members: { type: array, items: { $ref: "#/components/schemas/Member" } }
-        tenures_begun: { type: integer }
-        suspects: { type: array, items: { type: integer } }
-        deployment: { type: integer, description: The one that every worker should serve. }
-        cut: { type: integer, description: How many backups and exports have begun. }
+        tenures_begun: { type: integer, format: int64 }
+        suspects: { type: array, items: { type: integer, format: int64 } }
+        deployment: { type: integer, format: int64, description: The one that every worker should serve. }
+        cut: { type: integer, format: int64, description: How many backups and exports have begun. }
         is_cut_open: { type: boolean }
         id_window: { $ref: "#/components/schemas/IdWindow" }
-        id_date_ms: { type: integer }
-        forget_ids_before_ms: { type: integer }
-        tokens_revision: { type: integer }
+        id_date_ms: { type: integer, format: int64 }
+        forget_ids_before_ms: { type: integer, format: int64 }
+        tokens_revision: { type: integer, format: int64 }
         awaited_clocks: { type: array, items: { type: string }, description: "The hosts whose workers are awaited, while the time rests on one machine's clock." }
-        expired_before_ms: { type: integer, description: The store may drop idle keys whose deadlines are before this. }
-        creation: { type: integer, description: Differs each time that the store is created. }
-        salt: { type: integer, description: Differs in each incarnation of the store. }
-        version: { type: integer, description: The cluster's version. }
-        version_floor: { type: integer, description: A worker that lacks this version cannot join. }
+        expired_before_ms: { type: integer, format: int64, description: The store may drop idle keys whose deadlines are before this. }
+        creation: { type: integer, format: int64, description: Differs each time that the store is created. }
+        salt: { type: integer, format: int64, description: Differs in each incarnation of the store. }
+        version: { type: integer, format: int64, description: The cluster's version. }
+        version_floor: { type: integer, format: int64, description: A worker that lacks this version cannot join. }
         archive: { type: object, description: "Where workers upload their commits, while the archive is on." }
         guard: { type: object, description: Set while a standby may count on this cluster's lease. }
-        unarchived: { type: array, items: { type: integer } }
+        unarchived: { type: array, items: { type: integer, format: int64 } }
         load: { type: object, description: "The restore into this cluster, if there has been one." }
     Archive:
       type: object
@@ -1329,33 +1329,33 @@ components:
       required: [url, keepMs, earliestMs, latestMs, lagMs, scannedKeys, gaps, waitingFor]
       properties:
         url: { type: [string, "null"], description: Null while it is off. }
-        keepMs: { type: [integer, "null"] }
-        earliestMs: { type: [integer, "null"], description: The first cut that can be restored. }
-        latestMs: { type: [integer, "null"], description: The last. }
-        lagMs: { type: [integer, "null"] }
-        scannedKeys: { type: [integer, "null"], description: How far the next base has got. }
+        keepMs: { type: [integer, "null"], format: int64 }
+        earliestMs: { type: [integer, "null"], format: int64, description: The first cut that can be restored. }
+        latestMs: { type: [integer, "null"], format: int64, description: The last. }
+        lagMs: { type: [integer, "null"], format: int64 }
+        scannedKeys: { type: [integer, "null"], format: int64, description: How far the next base has got. }
         gaps:
           type: array
           items:
             type: object
             required: [fromMs, toMs, reason]
             properties:
-              fromMs: { type: integer }
-              toMs: { type: [integer, "null"] }
+              fromMs: { type: integer, format: int64 }
+              toMs: { type: [integer, "null"], format: int64 }
               reason: { type: string }
         waitingFor: { type: array, items: { type: string } }
         trouble: { type: string, description: "Why it offers no time: the archive is not at its URL, or another copy of the cluster writes it." }
         isGuarded: { type: boolean, description: "Present if the cluster has a standby, and so serves only under a lease." }
-        revision: { type: integer, description: How often it has been started or stopped. }
+        revision: { type: integer, format: int64, description: How often it has been started or stopped. }
     Standby:
       type: object
       required: [stage, url, latestMs, lagMs, partsLeft, trouble, hasEveryCommit]
       properties:
         stage: { enum: [none, loading, following, promoting, promoted, replaced] }
         url: { type: [string, "null"], description: The archive that it follows. }
-        latestMs: { type: [integer, "null"], description: The last cut that it has all of. }
-        lagMs: { type: [integer, "null"] }
-        partsLeft: { type: integer, description: The pages and cuts that it has yet to load. }
+        latestMs: { type: [integer, "null"], format: int64, description: The last cut that it has all of. }
+        lagMs: { type: [integer, "null"], format: int64 }
+        partsLeft: { type: integer, format: int64, description: The pages and cuts that it has yet to load. }
         trouble: { type: [string, "null"], description: Why it is not getting on. }
         isGuarded: { type: boolean, description: Present if the primary serves only under a lease. }
         hasEveryCommit: { type: [boolean, "null"], description: Whether the primary stopped before the promotion. }
@@ -1367,7 +1367,7 @@ components:
         cursor: { type: string }
         workflow: { type: string }
         id: { type: string }
-        deployment: { type: integer }
+        deployment: { type: integer, format: int64 }
         changes:
           type: array
           items:
@@ -1377,9 +1377,9 @@ components:
               key: { type: string }
               sortKey: { type: array }
               value: {}
-              expiresAtMs: { type: integer }
+              expiresAtMs: { type: integer, format: int64 }
               deleted: { const: true }
-              add: { type: integer }
+              add: { type: integer, format: int64 }
         resolved: { type: string }
         gap:
           type: object
@@ -1398,14 +1398,14 @@ components:
           type: object
           required: [oldest, newest]
           properties:
-            oldest: { type: integer }
-            newest: { type: integer }
+            oldest: { type: integer, format: int64 }
+            newest: { type: integer, format: int64 }
     Upgrade:
       type: object
       required: [version, target, can_be_undone, nodes, obstacles]
       properties:
-        version: { type: integer, description: The cluster's. }
-        target: { type: integer, description: The newest that any node speaks. }
+        version: { type: integer, format: int64, description: The cluster's. }
+        target: { type: integer, format: int64, description: The newest that any node speaks. }
         can_be_undone: { type: boolean, description: Whether the previous release can be put back. }
         nodes:
           type: array
@@ -1420,13 +1420,13 @@ components:
       type: object
       required: [length_ms, horizon_ms]
       properties:
-        length_ms: { type: [integer, "null"], description: With null the horizon stands still. }
-        horizon_ms: { type: integer, description: No request first sent before this runs. }
+        length_ms: { type: [integer, "null"], format: int64, description: With null the horizon stands still. }
+        horizon_ms: { type: integer, format: int64, description: No request first sent before this runs. }
     Member:
       type: object
       required: [tenure, profile, verdict, serving]
       properties:
-        tenure: { type: integer }
+        tenure: { type: integer, format: int64 }
         profile:
           type: object
           required: [name, url, peer_address, lease_timeout_ms]
@@ -1434,10 +1434,10 @@ components:
             name: { type: string }
             url: { type: string }
             peer_address: { type: string }
-            lease_timeout_ms: { type: integer }
+            lease_timeout_ms: { type: integer, format: int64 }
             program: { $ref: "#/components/schemas/Program" }
         verdict: { $ref: "#/components/schemas/Verdict" }
-        serving: { type: integer }
+        serving: { type: integer, format: int64 }
     Verdict:
       description: Why a worker was given up on, or null while it is live.
       enum: [null, Expired, Gone, Unreachable, Stalled, Replaced, Resigned, Awaited, Superseded]
@@ -1449,7 +1449,7 @@ components:
         holder: { type: string, description: Only in an overview. }
         uses_per_second: { type: number }
         workers: { type: number }
-        held_ms: { type: integer }
+        held_ms: { type: integer, format: int64 }
         reason: { type: string }
     Overview:
       type: object
@@ -1457,9 +1457,9 @@ components:
         [gathered_by, gathered_unix_ms, deployment, traffic, workers, stores, hot_keys, workflows, latest_aborts, failures, backlog, is_data_withheld]
       properties:
         gathered_by: { type: string }
-        gathered_unix_ms: { type: integer }
-        version: { type: integer, description: The cluster's. }
-        deployment: { type: integer }
+        gathered_unix_ms: { type: integer, format: int64 }
+        version: { type: integer, format: int64, description: The cluster's. }
+        deployment: { type: integer, format: int64 }
         traffic: { $ref: "#/components/schemas/Traffic" }
         workers: { type: array, items: { $ref: "#/components/schemas/WorkerHealth" } }
         departed: { type: array, items: { type: string }, description: Workers that went within the hour and are not back. }
@@ -1474,8 +1474,8 @@ components:
           description: About how many events and timers wait. Null if the worker that counts them did not answer.
           required: [topics, timers]
           properties:
-            topics: { type: object, additionalProperties: { type: integer } }
-            timers: { type: integer }
+            topics: { type: object, additionalProperties: { type: integer, format: int64 } }
+            timers: { type: integer, format: int64 }
             oldest_event_ms: { type: object, additionalProperties: { type: integer, format: int64 } }
         is_data_withheld:
           type: boolean
@@ -1485,7 +1485,7 @@ components:
       required: [id, attempt, value]
       properties:
         id: { type: string }
-        attempt: { type: integer, description: How often it has been delivered. }
+        attempt: { type: integer, format: int64, description: How often it has been delivered. }
         emittedAtMs: { type: integer, format: int64 }
         traceparent: { type: string }
         value: {}
@@ -1505,7 +1505,7 @@ components:
       properties:
         name: { type: string }
         url: { type: string }
-        tenure: { type: [integer, "null"] }
+        tenure: { type: [integer, "null"], format: int64 }
         verdict: { $ref: "#/components/schemas/Verdict" }
         program: { $ref: "#/components/schemas/Program" }
         vitals:
@@ -1513,15 +1513,15 @@ components:
           description: Null if it did not answer. Its figures are then missing from all the rest.
           properties:
             reason_not_ready: { type: [string, "null"] }
-            lease_age_ms: { type: integer, description: "With a standby, how long ago it last read the archive." }
-            serving: { type: integer }
+            lease_age_ms: { type: integer, format: int64, description: "With a standby, how long ago it last read the archive." }
+            serving: { type: integer, format: int64 }
             answers_per_second: { type: number }
             wait_p99_ms: { type: [number, "null"] }
             runs_per_second: { type: number }
             cpu_cores: { type: number }
-            resident_bytes: { type: integer }
-            cached_keys: { type: integer }
-            journal_bytes: { type: integer }
+            resident_bytes: { type: integer, format: int64 }
+            cached_keys: { type: integer, format: int64 }
+            journal_bytes: { type: integer, format: int64 }
             broken_links:
               type: array
               items: { type: string }
@@ -1553,10 +1553,10 @@ components:
       required: [name, committed, aborted, replayed, undecided, committed_per_second, aborted_per_second]
       properties:
         name: { type: string }
-        committed: { type: integer }
-        aborted: { type: object, description: By code., additionalProperties: { type: integer } }
-        replayed: { type: integer }
-        undecided: { type: integer }
+        committed: { type: integer, format: int64 }
+        aborted: { type: object, description: By code., additionalProperties: { type: integer, format: int64 } }
+        replayed: { type: integer, format: int64 }
+        undecided: { type: integer, format: int64 }
         committed_per_second: { type: number }
         aborted_per_second: { type: number }
     TraceStats:
@@ -1565,20 +1565,20 @@ components:
       required: [workflow, traced, checked, interpreted, differences, paths, obstacle]
       properties:
         workflow: { type: string }
-        traced: { type: integer }
-        checked: { type: integer, description: "Made by the interpreter, and a trace agreed." }
-        interpreted: { type: integer }
-        differences: { type: integer, description: One turns its traces off at that worker. }
-        paths: { type: integer }
+        traced: { type: integer, format: int64 }
+        checked: { type: integer, format: int64, description: "Made by the interpreter, and a trace agreed." }
+        interpreted: { type: integer, format: int64 }
+        differences: { type: integer, format: int64, description: One turns its traces off at that worker. }
+        paths: { type: integer, format: int64 }
         obstacle: { type: [string, "null"], description: What last kept a path from being learned. }
     Failure:
       type: object
       required: [unix_ms, id, workflow, deployment, code, message, stack, traceparent, arguments]
       properties:
-        unix_ms: { type: integer }
+        unix_ms: { type: integer, format: int64 }
         id: { type: [string, "null"] }
         workflow: { type: string }
-        deployment: { type: integer }
+        deployment: { type: integer, format: int64 }
         code: { enum: [exception, limit_exceeded] }
         message: { type: string }
         stack: { type: array, items: { type: string }, description: Innermost first. }
@@ -1593,4 +1593,4 @@ components:
         workflow: { type: string }
         code: { type: string }
         message: { type: string }
-        unix_ms: { type: integer }
+        unix_ms: { type: integer, format: int64 }

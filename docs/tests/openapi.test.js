@@ -14,6 +14,13 @@ const validity = await validator.validate(join(CLONE, "docs/openapi.yaml"));
 const paths = /** @type {any} */ (validator.resolveRefs()).paths;
 const ajv = new Ajv2020({ allowUnionTypes: true, formats: { int64: true } });
 
+test("every integer has 64 bits, as times need in a generated client", () => {
+  JSON.stringify(validator.specification, (name, part) => {
+    if ([part?.type].flat().includes("integer")) assert.equal(part.format, "int64", name);
+    return part;
+  });
+});
+
 const cluster = await startCluster();
 after(cluster.stop);
 

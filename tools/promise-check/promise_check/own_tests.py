@@ -1,7 +1,7 @@
 """Finds and runs those of the project's own tests that the list names.
 
-A name is a Rust test's function, a test function of the Python or Go SDK, or the path of a file
-of other tests. They test this source tree, whatever LEASEFLOW_BIN says.
+A name is a Rust test's function, a test function of the Python, Go or Java SDK, or the path of a
+file of other tests. They test this source tree, whatever LEASEFLOW_BIN says.
 """
 
 import functools
@@ -45,6 +45,8 @@ def find():
         tests[name] = Test("python", "xfail" in decorators)
     for name in matches(r"^func (Test\w+)\(t ", "sdk/go/*_test.go"):
         tests[name] = Test("go")
+    for name in matches(r"^  void (\w+)\(", "sdk/java/src/test/java/leaseflow/*Test.java"):
+        tests[name] = Test("java")
     for path in (path for folder in NODE_FOLDERS for path in ROOT.glob(f"{folder}/*.test.js")):
         tests[str(path.relative_to(ROOT))] = Test("node", path.name == "known-issues.test.js")
     return tests | {name: Test("command") for name in COMMANDS if (ROOT / name).exists()}
@@ -69,6 +71,8 @@ def passed_alone(name, language, log):
         folder = ROOT / "sdk/python"
     elif language == "go":
         words, folder = ["go", "test", "-count=1", "-run", f"^{name}$", "."], ROOT / "sdk/go"
+    elif language == "java":
+        words, folder = ["mvn", "--batch-mode", "test", f"-Dtest=*#{name}"], ROOT / "sdk/java"
     elif language == "command":
         words, folder = COMMANDS[name].split(), ROOT
     else:
