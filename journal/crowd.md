@@ -20,5 +20,16 @@ so each is still over a minute. The host withheld 19, 216 and 122 s of CPU.
 | Killed leader: normal after | 0.7 s | 0.7 s | Never |
 | Its worst second's p99 | 791 ms | 750 ms | Unanswered |
 
-A killed leader's p99 was still 237 and 334 ms once it counted as normal, so the crowd was already slow before the fault. Find out why before trusting these runs. The archive, and flags that
-differ from an earlier script's, are suspects. `bb3b0a76` has no `--crowd`, so these figures do not say whether anything has become worse.
+A killed leader's p99 was still 237 and 334 ms once it counted as normal, so the crowd was already slow before the fault.
+
+
+## Why the crowd is slow before any fault
+
+**It is the machine, and no change of ours.** In runs of 8 s, `bb3b0a76` under the earlier script had a p99 of 83 ms, and 1,114 with the archive. Version 26 had 97 with the archive, and collapsed
+without it in a run from which the host withheld 213 s of CPU. Under `bench --crowd` it had 395 and 156. Every run took 3,300 to 3,650 µs a settle, which is 20 to 22 of 32 threads, and the waits follow what the host withheld.
+
+**Nearly all of that is the cost of being idle.** At 10 settles a second in all, each of 60 workers still took 30 ms of CPU a second, in 190 wake-ups, against 38 ms at the crowd's full rate. Its profile is flat: a thread that wakes with cold
+caches costs about 150 µs, whatever it then does. By the code, a hundred of those are the engine's tick, and 40 are the tick of the session that holds a renewal open.
+
+**Not built:** a slower tick while nothing waits. A renewal leaves only at a tick, so one of 50 ms would stretch its interval from 200 ms to 250, close to the 300 by which a zone counts as heard. The engine must first give its shell each real deadline.
+That would cost the target nothing and gain it nothing, since a busy worker is awake anyway, but it would give this rig perhaps five cores.
