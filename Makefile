@@ -8,7 +8,7 @@ PYTHON_READY := target/python/installed
 
 export PATH := $(PATH):$(or $(CARGO_HOME),$(HOME)/.cargo)/bin
 
-.PHONY: build optimized demo dist dist-test test test-rust test-typescript test-python test-go test-java program-for-tests planted promises audit setup
+.PHONY: build optimized demo dist dist-test test test-rust test-typescript test-python test-go test-java test-chart program-for-tests planted promises audit setup
 .NOTPARALLEL:
 
 ## Leaves the one program at target/release/leaseflow.
@@ -34,7 +34,7 @@ dist-test: dist
 	packaging/test
 
 ## Formatting, lints and every test.
-test: test-rust test-typescript test-python test-go test-java
+test: test-rust test-typescript test-python test-go test-java test-chart
 
 # The tests of traces import zod.
 test-rust: setup node_modules
@@ -65,6 +65,12 @@ test-go: program-for-tests
 
 test-java: program-for-tests
 	cd sdk/java && mvn --batch-mode --no-transfer-progress -Plint spotless:check test
+
+test-chart: program-for-tests $(PYTHON_READY)
+	@scripts/setup helm
+	cd packaging/helm-test && $(PYTHON) -m ruff format --check --no-cache && $(PYTHON) -m ruff check --no-cache
+	cd packaging/helm-test && $(PYTHON) -m mypy --strict --cache-dir $(CURDIR)/target/mypy pods.py
+	cd packaging/helm-test && $(PYTHON) -m pytest -p no:cacheprovider
 
 # Built as `cargo test` builds it, so that nothing is compiled twice.
 program-for-tests: setup

@@ -103,6 +103,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [Clients behind a proxy](proxies.md)
 - [Batching in the SDKs](sdk-batching.md)
 - [A client for Java](java.md)
+- [A Helm chart](helm.md)
 - [Packages, schemas and limits](packages-and-schemas.md): npm, refusing bad arguments, and why zod was slow
 - [Counters in a module](module-counters.md): telling a counter from a cache by rehearsing the run
 - [Loading sandboxes at once](loading-at-once.md): why a deploy with many schemas was slow

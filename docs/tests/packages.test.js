@@ -1,10 +1,7 @@
 // Checks what the SDKs' manifests and the files for containers are promised to say.
 
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
-import { mkdirSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
-import { tmpdir } from "node:os";
-import { join } from "node:path";
+import { readFileSync } from "node:fs";
 import test from "node:test";
 
 /** @param {string} path */
@@ -35,20 +32,4 @@ test("the image runs as user 7400, and compose has five nodes and publishes only
   for (const ports of compose.match(/ports:.*/g) ?? assert.fail("nothing is published")) {
     assert.match(ports, /^ports: \["127\.0\.0\.1:\d+:\d+"\]$/);
   }
-});
-
-test("a pod creates a replica only on an empty volume, and before CREATE_UNTIL", (t) => {
-  const dir = mkdtempSync(join(tmpdir(), "leaseflow-"));
-  t.after(() => rmSync(dir, { recursive: true }));
-  const [script] =
-    read("packaging/kubernetes/store.yaml").match(/^ +if \[.*?^ +fi$/ms) ??
-    assert.fail("no script");
-  const said = (CREATE_UNTIL = "") => {
-    const env = { ...process.env, CREATE_UNTIL, LEASEFLOW_DIR: dir };
-    return String(execFileSync("sh", ["-c", script.replace("exec", "echo")], { env }));
-  };
-  const [past, future] = [-3600, 3600].map((seconds) => (Date.now() / 1000 + seconds).toFixed());
-  assert.deepEqual([said(), said(past), said(future)], ["", "", "leaseflow store --create\n"]);
-  mkdirSync(join(dir, "data"));
-  assert.equal(said(future), "");
 });

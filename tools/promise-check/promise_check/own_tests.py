@@ -43,6 +43,8 @@ def find():
             tests[name] = Test("rust", "known issue" in attributes)
     for decorators, name in matches(DECORATORS, "sdk/python/tests/*.py"):
         tests[name] = Test("python", "xfail" in decorators)
+    for _, name in matches(DECORATORS, "packaging/helm-test/test_*.py"):
+        tests[name] = Test("chart")
     for name in matches(r"^func (Test\w+)\(t ", "sdk/go/*_test.go"):
         tests[name] = Test("go")
     for name in matches(r"^  void (\w+)\(", "sdk/java/src/test/java/leaseflow/*Test.java"):
@@ -66,9 +68,9 @@ def passed_in_rust(names, log):
 
 def passed_alone(name, language, log):
     env = os.environ | {"LEASEFLOW_BIN": str(ROOT / "target/release/leaseflow")}
-    if language == "python":
+    if language in {"python", "chart"}:
         words = [SDK_PYTHON, "-B", "-m", "pytest", "-p", "no:cacheprovider", "-k", name]
-        folder = ROOT / "sdk/python"
+        folder = ROOT / ("sdk/python" if language == "python" else "packaging/helm-test")
     elif language == "go":
         words, folder = ["go", "test", "-count=1", "-run", f"^{name}$", "."], ROOT / "sdk/go"
     elif language == "java":

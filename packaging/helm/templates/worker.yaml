@@ -7,6 +7,12 @@ spec:
   ports:
     - { name: https, port: 7400 }
 ---
+apiVersion: v1
+kind: ServiceAccount
+metadata:
+  name: leaseflow-worker
+  annotations: {{ toJson .Values.archive.serviceAccountAnnotations }}
+---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata:
@@ -21,7 +27,7 @@ kind: Deployment
 metadata:
   name: leaseflow-worker
 spec:
-  replicas: 3
+  replicas: {{ .Values.worker.replicas }}
   strategy:
     rollingUpdate: { maxSurge: 1, maxUnavailable: 0 }
   # A new worker's cache is empty, so they are replaced at intervals.
@@ -34,6 +40,7 @@ spec:
     spec:
       # It stops within seconds, unless it has a backlog for the archive.
       terminationGracePeriodSeconds: 1200
+      serviceAccountName: leaseflow-worker
       automountServiceAccountToken: false
       # Their variables would begin with LEASEFLOW_, as settings do.
       enableServiceLinks: false
@@ -48,18 +55,19 @@ spec:
           labelSelector: { matchLabels: *worker }
       containers:
         - name: worker
-          image: leaseflow
-          args: [worker]
+          image: {{ include "leaseflow.image" . | quote }}
+          command: [sh, -c]
+          args:
+            - |
+              {{- include "leaseflow.surroundings" . | nindent 14 }}
+              exec leaseflow worker --listen "$any:7400" --advertise "https://$own:7400" --peer-listen "$own:7401"
+          {{- with .Values.archive.secretName }}
           envFrom:
-            - configMapRef: { name: leaseflow-settings }
+            - secretRef: { name: {{ quote . }} }
+          {{- end }}
           env:
+            {{- include "leaseflow.env" (list . .Values.worker) | nindent 12 }}
             - { name: LEASEFLOW_NAME, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
-            - { name: POD_IP, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
-            - { name: LEASEFLOW_LISTEN, value: "0.0.0.0:7400" }
-            - { name: LEASEFLOW_ADVERTISE, value: "https://$(POD_IP):7400" }
-            - { name: LEASEFLOW_PEER_LISTEN, value: "$(POD_IP):7401" }
-            - { name: LEASEFLOW_THREADS, value: "2" }
-            - { name: LEASEFLOW_CACHE_MIB, value: "1024" }
           volumeMounts:
             - { name: tls, mountPath: /etc/leaseflow/tls, readOnly: true }
           securityContext:
@@ -82,10 +90,7 @@ spec:
           lifecycle:
             preStop:
               exec: { command: [sleep, "5"] }
-          # No limit on CPU, since a throttled worker holds up every key that it has.
-          resources:
-            requests: { cpu: "2", memory: 3Gi }
-            limits: { memory: 3Gi }
+          resources: {{ toJson .Values.worker.resources }}
       volumes:
         - name: tls
           secret: { secretName: leaseflow-worker-tls, defaultMode: 0440 }

@@ -25,13 +25,12 @@ kind: StatefulSet
 metadata:
   name: leaseflow-store
 spec:
-  # Never lower this before `leaseflow stores remove` has emptied the last node.
-  replicas: 3
+  replicas: {{ .Values.store.replicas }}
   serviceName: leaseflow-store
   # After a full restart no node is ready until all have started.
   podManagementPolicy: Parallel
   # A rolling update would delete the last pod even while another is down, and stop the store.
-  # So an apply restarts no store node: docs/operations/containers.md has the steps that do.
+  # So the job in restart.yaml restarts them instead.
   updateStrategy: { type: OnDelete }
   selector:
     matchLabels: &store { app.kubernetes.io/name: leaseflow, app.kubernetes.io/component: store }
@@ -51,36 +50,33 @@ spec:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:
             - { topologyKey: kubernetes.io/hostname, labelSelector: { matchLabels: *store } }
-          preferredDuringSchedulingIgnoredDuringExecution:
-            - weight: 100
-              podAffinityTerm:
-                { topologyKey: topology.kubernetes.io/zone, labelSelector: { matchLabels: *store } }
+      topologySpreadConstraints:
+        - maxSkew: 1
+          topologyKey: topology.kubernetes.io/zone
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector: { matchLabels: *store }
       initContainers:
         # An empty volume is either a new cluster or a lost disk, and only an operator knows which.
         # Their word runs out, so it does no harm if it is left behind.
         - name: create
-          image: leaseflow
+          image: {{ include "leaseflow.image" . | quote }}
           command: [sh, -c]
           args:
             - |
+              {{- include "leaseflow.surroundings" . | nindent 14 }}
               if [ "$(date +%s)" -lt "${CREATE_UNTIL:-0}" ] && [ ! -e "$LEASEFLOW_DIR/data" ]; then
                 exec leaseflow store --create
               fi
-          envFrom: &settings
-            - configMapRef: { name: leaseflow-settings }
+          envFrom:
             - configMapRef: { name: leaseflow-create, optional: true }
           env: &env
+            {{- include "leaseflow.env" (list . .Values.store) | nindent 12 }}
             - name: LEASEFLOW_INDEX
               valueFrom:
                 fieldRef: { fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']" }
-            # It stays at 3 when nodes are added.
-            - { name: LEASEFLOW_FOUNDERS, value: "3" }
+            - { name: LEASEFLOW_FOUNDERS, value: {{ quote .Values.store.founders }} }
             - { name: LEASEFLOW_DIR, value: /var/lib/leaseflow }
             - { name: LEASEFLOW_MARKER_DIR, value: /run/leaseflow }
-            - { name: LEASEFLOW_LISTEN, value: "0.0.0.0:7500" }
-            - { name: LEASEFLOW_PEER_LISTEN, value: "0.0.0.0:7501" }
-            - { name: LEASEFLOW_THREADS, value: "2" }
-            - { name: LEASEFLOW_CACHE_MIB, value: "1024" }
           volumeMounts: &mounts
             - { name: data, mountPath: /var/lib/leaseflow }
             - { name: marker, mountPath: /run/leaseflow }
@@ -91,9 +87,12 @@ spec:
             capabilities: { drop: [ALL] }
       containers:
         - name: store
-          image: leaseflow
-          args: [store]
-          envFrom: *settings
+          image: {{ include "leaseflow.image" . | quote }}
+          command: [sh, -c]
+          args:
+            - |
+              {{- include "leaseflow.surroundings" . | nindent 14 }}
+              exec leaseflow store --listen "$any:7500" --peer-listen "$any:7501"
           env: *env
           volumeMounts: *mounts
           securityContext: *confined
@@ -106,10 +105,7 @@ spec:
             httpGet: { path: /readyz, port: https, scheme: HTTPS }
             periodSeconds: 2
             timeoutSeconds: 2
-          # No limit on CPU, since a throttled leader delays every commit.
-          resources:
-            requests: { cpu: "2", memory: 4Gi }
-            limits: { memory: 4Gi }
+          resources: {{ toJson .Values.store.resources }}
       volumes:
         # The marker proves that the disk is current. It must be in memory, and must not outlive
         # the pod: one left on a host could later vouch for an old copy of the volume.
@@ -121,8 +117,9 @@ spec:
     - metadata:
         name: data
       spec:
-        # Name a class of fast disks that honour fsync, with volumeBindingMode: WaitForFirstConsumer.
-        # storageClassName: local-nvme
+        {{- with .Values.store.storageClassName }}
+        storageClassName: {{ quote . }}
+        {{- end }}
         accessModes: [ReadWriteOnce]
         resources:
-          requests: { storage: 100Gi }
+          requests: { storage: {{ quote .Values.store.storage }} }

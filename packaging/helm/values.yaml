@@ -1,0 +1,62 @@
+# Make up your own, once: openssl rand -hex 8
+clusterId: ""
+
+image:
+  # Where you have pushed packaging/Dockerfile's image.
+  repository: ""
+  # The default is the chart's version. To change it, see docs/operations/upgrading.md.
+  tag: ""
+
+store:
+  # Never lower this before `leaseflow stores remove` has emptied the last node.
+  replicas: 3
+  # How many nodes the store was created on. It stays as it is when nodes are added.
+  founders: 3
+  # The indexes of nodes that `leaseflow stores` has replaced or removed. No restart waits for those.
+  removed: []
+  # Fast disks that honour fsync, with volumeBindingMode: WaitForFirstConsumer.
+  storageClassName: ""
+  storage: 100Gi
+  # No limit on CPU, since a throttled leader delays every commit.
+  resources:
+    requests: { cpu: "2", memory: 4Gi }
+    limits: { memory: 4Gi }
+  # Each flag of `leaseflow store` has a variable.
+  env:
+    LEASEFLOW_THREADS: "2"
+    LEASEFLOW_CACHE_MIB: "1024"
+
+worker:
+  replicas: 3
+  # No limit on CPU, since a throttled worker holds up every key that it has.
+  resources:
+    requests: { cpu: "2", memory: 3Gi }
+    limits: { memory: 3Gi }
+  # Each flag of `leaseflow worker` has a variable.
+  env:
+    LEASEFLOW_THREADS: "2"
+    LEASEFLOW_CACHE_MIB: "1024"
+
+# How the workers reach the bucket that you give `leaseflow archive start`.
+archive:
+  # A secret with AWS_* variables.
+  secretName: ""
+  # For the workers' service account, such as eks.amazonaws.com/role-arn.
+  serviceAccountAnnotations: {}
+
+# The job that restarts store nodes after a change.
+restart:
+  # It needs sh, and a kubectl within one minor version of your cluster.
+  image: docker.io/alpine/kubectl:1.35.0
+  # How long it waits for all nodes to be ready, each time.
+  timeout: 10m
+  # A new pod has a new address, and cached names must expire.
+  pauseSeconds: 30
+
+# For the Prometheus Operator, and for Grafana's sidecar.
+monitoring:
+  enabled: false
+  # A secret whose key `token` has a token with the `monitor` scope.
+  tokenSecretName: leaseflow-monitor
+  # Those by which your Prometheus selects monitors and rules.
+  labels: {}
