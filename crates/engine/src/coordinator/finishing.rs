@@ -43,7 +43,9 @@ impl Coordinator {
         let mut unfinished = Vec::new();
         let is_large = self.is_large(&part);
         self.watch_keys_of(&part);
-        part.runs.iter().for_each(|run| self.leases.prefetch_keys_of(run.job));
+        if !part.is_inline {
+            part.runs.iter().for_each(|run| self.leases.prefetch_keys_of(run.job));
+        }
         for run in part.runs {
             self.jobs[run.job].stopwatch.record_run(part.began_us, self.cx.clock_us);
             match run.end {
