@@ -3,6 +3,7 @@
 // A page that has shown anything to one token is never shown to another. When its token is
 // forgotten or refused, it is loaded afresh.
 
+import { element } from "./dom.js";
 import { withholdRunsOf } from "./runs.js";
 
 const TIMEOUT_MS = 10_000;
@@ -21,6 +22,8 @@ const find = (selector) => document.querySelector(selector);
 let asking;
 /** Whether the token was typed into this page, and no worker has taken it yet. */
 let isUntried = false;
+/** Stands for the sign-in that the dialog shows. An earlier one stops. */
+let signingIn;
 
 /** @typedef {{ status: number, text: string, body: any, headers: Headers }} Answer */
 
@@ -102,14 +105,45 @@ async function askForToken() {
   find("#token-reason").textContent = complaint
     ? `That token was refused: ${complaint}.`
     : "The monitor scope shows figures, and read shows keys too. Running and rolling back need their own.";
+  find("#sign-in").onclick = () => signIn(dialog, input);
   dialog.showModal();
   await new Promise((resolve) => dialog.addEventListener("close", resolve, { once: true }));
+  signingIn = undefined;
+  find("#sign-in-state").replaceChildren();
   // Escape closes the dialog without checking what was typed.
   if (input.validity.valid) sessionStorage.setItem(TOKEN_ITEM, input.value.trim());
   sessionStorage.removeItem(COMPLAINT_ITEM);
   [input.value, isUntried] = ["", true];
   find("#forget-token").hidden = !hasToken();
   asking = undefined;
+}
+
+/**
+ * The device flow, through the worker. The person agrees in another tab, so this one talks to no
+ * issuer. It ends as if they had typed the token.
+ */
+async function signIn(dialog, input) {
+  const own = (signingIn = {});
+  const say = (...parts) => signingIn === own && find("#sign-in-state").replaceChildren(...parts);
+  const post = (path, expected, body) =>
+    attempt(path, expected, { method: "POST", body: JSON.stringify(body) });
+  say("Asking the issuer…");
+  const { status, body: prompt } = await post("v1/sign-in", "user_code", {});
+  if (status !== 200) return say(prompt.message);
+  const link = element("a", { href: prompt.url, target: "_blank", rel: "noopener" }, "your issuer");
+  say("Open ", link, ", and confirm the code ", element("code", prompt.user_code));
+  for (let pauseMs = prompt.interval_ms; ;) {
+    await new Promise((resolve) => setTimeout(resolve, pauseMs));
+    if (signingIn !== own) return;
+    const { status, body } = await post("v1/sign-in/poll", "signed_in", prompt.attempt);
+    if (signingIn !== own) return;
+    if (status !== 200 && body.code !== "overloaded") return say(body.message);
+    if (body.signed_in) {
+      input.value = body.signed_in.token;
+      return dialog.close();
+    }
+    pauseMs += body.slow_down_ms ?? 0;
+  }
 }
 
 export const currentToken = () => sessionStorage.getItem(TOKEN_ITEM);

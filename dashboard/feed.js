@@ -13,6 +13,8 @@ export const feed = {
   overview: undefined,
   /** Why that is not up to date, if it is not. */
   problem: undefined,
+  /** Whether the token lacks the scope for it. A token's scopes never change. */
+  isForbidden: false,
   /** `{ unixMs, traffic }`, oldest first. */
   history: [],
   /** `{ unixMs, key, from, to, reason }`, newest first. */
@@ -21,15 +23,18 @@ export const feed = {
   deployedUnixMs: undefined,
 };
 
-/** Calls `onChange` after each try, for ever. */
+/** Calls `onChange` after each try, for as long as the token may ask. */
 export async function follow(onChange) {
   for (;;) {
     const started = performance.now();
     if (!document.hidden) {
       const { status, body } = await call("GET", "v1/overview", { expected: "gathered_by" });
-      feed.problem = status === 200 ? undefined : body.message;
+      feed.isForbidden = status === 403;
+      feed.problem = status === 200 || feed.isForbidden ? undefined : body.message;
       if (status === 200) take(body);
       onChange();
+      // Each refusal would be counted in the audit log.
+      if (feed.isForbidden) return;
     }
     const pauseMs = Math.max(PAUSE_MS_MIN, started + INTERVAL_MS - performance.now());
     await new Promise((resolve) => setTimeout(resolve, pauseMs));

@@ -55,6 +55,7 @@ export function storeState({ state, is_ready, is_awaited }) {
 
 export function clusterState(feed) {
   const { overview, problem } = feed;
+  if (feed.isForbidden) return ["plain", "No figures"];
   if (problem) return ["bad", "Not live"];
   if (!overview) return ["plain", "Connecting"];
   const { workers, stores } = overview;
@@ -94,7 +95,9 @@ function brokenLinks(workers) {
 }
 
 /** What must be said on every page. */
-export function notices({ overview, problem }) {
+export function notices({ overview, problem, isForbidden }) {
+  const without = "This token lacks the monitor scope, so the cluster's figures are not shown.";
+  if (isForbidden) return [["plain", `${without} Keys and Run work within its scopes.`]];
   if (problem) return [["bad", `These figures are not live: ${problem}. Trying again.`]];
   const { workers = [], stores = [] } = overview ?? {};
   const awaited = stores.filter((store) => store.is_awaited).map((store) => store.name);

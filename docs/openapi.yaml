@@ -8,6 +8,7 @@ info:
 servers:
   - url: http://127.0.0.1:7400
 # An open cluster needs no token. On a secured one, a call needs its `x-scope`, or else admin.
+# `read:{key}` and `read:{prefix}` are met by `read`, and by `read:` with any start of that name.
 security: [{ token: [] }, {}]
 
 paths:
@@ -283,7 +284,7 @@ paths:
   /v1/keys:
     get:
       operationId: keys
-      x-scope: read
+      x-scope: read:{prefix}
       summary: A page of the keys that begin with a prefix, in the order of their bytes
       description: >
         Not a snapshot. A listing has every key that existed from before its first page
@@ -319,7 +320,7 @@ paths:
   /v1/keys/{key}:
     get:
       operationId: get
-      x-scope: read
+      x-scope: read:{key}
       summary: A strictly serializable read
       description: A sorted collection is refused, with `bad_request`.
       parameters:
@@ -335,7 +336,7 @@ paths:
   /v1/ranges/{key}:
     post:
       operationId: range
-      x-scope: read
+      x-scope: read:{key}
       summary: A strictly serializable read of a range of a sorted collection
       parameters:
         - $ref: "#/components/parameters/Key"
@@ -373,7 +374,7 @@ paths:
   /v1/leases/{key}:
     get:
       operationId: lease
-      x-scope: read
+      x-scope: read:{key}
       summary: Who holds a key. Asking moves nothing.
       parameters:
         - $ref: "#/components/parameters/Key"
@@ -442,7 +443,7 @@ paths:
   /v1/export:
     get:
       operationId: export
-      x-scope: read
+      x-scope: read:{prefix}
       summary: Every user key, with its value at one consistent snapshot
       description: A standby or an unfinished restore has no snapshot yet, and is `unavailable`.
       parameters:
@@ -639,7 +640,7 @@ paths:
   /v1/changes:
     get:
       operationId: changes
-      x-scope: read
+      x-scope: read:{prefix}
       summary: Every committed transaction's changes, in order
       parameters:
         - { name: after, in: query, description: A cursor., schema: { type: string } }
@@ -728,16 +729,146 @@ paths:
               schema: { type: object, required: [token], properties: { token: { type: string } } }
         default: { $ref: "#/components/responses/NoOutcome" }
 
+  /v1/tokens/exchange:
+    parameters:
+      - $ref: "#/components/parameters/Timeout"
+    post:
+      operationId: exchange
+      security: []
+      summary: Exchange an issuer's JWT for a token
+      description: A JWT that is not sound gets 401, and one that matches no issuer gets 403.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object, required: [jwt], properties: { jwt: { type: string, maxLength: 16384 } } }
+      responses:
+        "200":
+          description: It ends with the JWT, or after 12 hours.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Exchanged" } } }
+        default: { $ref: "#/components/responses/NoOutcome" }
+    delete:
+      operationId: revokeTokenNamedExchange
+      x-scope: admin
+      summary: As `revokeToken`, for a token with this name
+      responses:
+        "200": { $ref: "#/components/responses/TokenSpecs" }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
   /v1/tokens/{name}:
     delete:
       operationId: revokeToken
       x-scope: admin
-      summary: Revoke an access token, and list those that are left
+      summary: Revoke every access token with this name, and list those that are left
       parameters:
         - { name: name, in: path, required: true, schema: { type: string } }
         - $ref: "#/components/parameters/Timeout"
       responses:
         "200": { $ref: "#/components/responses/TokenSpecs" }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /v1/sign-in:
+    parameters:
+      - $ref: "#/components/parameters/Timeout"
+    post:
+      operationId: signIn
+      security: []
+      summary: Begin to sign a person in, by an issuer's device flow
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                issuer: { type: [string, "null"], description: The default is the first that has a device flow. }
+      responses:
+        "200":
+          description: Show the person the URL and the code, and poll.
+          content: { application/json: { schema: { $ref: "#/components/schemas/SignInPrompt" } } }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /v1/sign-in/poll:
+    parameters:
+      - $ref: "#/components/parameters/Timeout"
+    post:
+      operationId: pollSignIn
+      security: []
+      summary: Ask once whether that person has agreed
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/SignInAttempt" } } }
+      responses:
+        "200":
+          description: An attempt that was declined, or has lasted too long, gets 403.
+          content: { application/json: { schema: { $ref: "#/components/schemas/SignInProgress" } } }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /v1/issuers:
+    parameters:
+      - $ref: "#/components/parameters/Timeout"
+    get:
+      operationId: issuers
+      x-scope: admin
+      summary: The rules by which JWTs are exchanged for tokens
+      responses:
+        "200": { $ref: "#/components/responses/Issuers" }
+        default: { $ref: "#/components/responses/NoOutcome" }
+    post:
+      operationId: addIssuer
+      x-scope: admin
+      summary: Add one
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Issuer" } } }
+      responses:
+        "200": { $ref: "#/components/responses/Issuers" }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /v1/issuers/{name}:
+    delete:
+      operationId: removeIssuer
+      x-scope: admin
+      summary: Remove an issuer, revoke its tokens, and list the issuers that are left
+      parameters:
+        - { name: name, in: path, required: true, schema: { type: string } }
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200": { $ref: "#/components/responses/Issuers" }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /v1/audit:
+    parameters:
+      - $ref: "#/components/parameters/Timeout"
+    get:
+      operationId: auditLog
+      x-scope: admin
+      summary: Every event of the audit log, in no order, whether or not it has been acknowledged
+      parameters:
+        - { name: since_unix_ms, in: query, schema: { type: integer, format: int64 } }
+      responses:
+        "200":
+          description: The schema is that of each line. It ends or breaks off as an export does.
+          headers:
+            Leaseflow-Audit: { schema: { type: string, enum: ["on", "off"] } }
+          content: { application/jsonl: { schema: { $ref: "#/components/schemas/AuditEvent" } } }
+        default: { $ref: "#/components/responses/NoOutcome" }
+    put:
+      operationId: startAudit
+      x-scope: admin
+      summary: Turn the audit log on, at every worker of a secured cluster
+      responses:
+        "200":
+          description: It is on.
+          content: { application/json: { schema: { $ref: "#/components/schemas/AuditState" } } }
+        default: { $ref: "#/components/responses/NoOutcome" }
+    delete:
+      operationId: stopAudit
+      x-scope: admin
+      summary: Turn it off
+      responses:
+        "200":
+          description: It is off.
+          content: { application/json: { schema: { $ref: "#/components/schemas/AuditState" } } }
         default: { $ref: "#/components/responses/NoOutcome" }
 
   /v1/by-name/workflows:
@@ -791,7 +922,7 @@ paths:
   /v1/by-name/ranges:
     post:
       operationId: rangeByName
-      x-scope: read
+      x-scope: read:{key}
       summary: As `range`, with the name where no proxy rewrites it
       parameters:
         - $ref: "#/components/parameters/Name"
@@ -901,7 +1032,7 @@ paths:
   /v1/by-name/keys:
     get:
       operationId: getByName
-      x-scope: read
+      x-scope: read:{key}
       summary: As `get`, with the name where no proxy rewrites it
       parameters:
         - $ref: "#/components/parameters/Name"
@@ -915,7 +1046,7 @@ paths:
   /v1/by-name/leases:
     get:
       operationId: leaseByName
-      x-scope: read
+      x-scope: read:{key}
       summary: As `lease`, with the name where no proxy rewrites it
       parameters:
         - $ref: "#/components/parameters/Name"
@@ -936,6 +1067,19 @@ paths:
         - $ref: "#/components/parameters/Timeout"
       responses:
         "200": { $ref: "#/components/responses/TokenSpecs" }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /v1/by-name/issuers:
+    delete:
+      operationId: removeIssuerByName
+      x-scope: admin
+      summary: As `removeIssuer`, with the name where no proxy rewrites it
+      parameters:
+        - $ref: "#/components/parameters/Name"
+        - $ref: "#/components/parameters/Target"
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200": { $ref: "#/components/responses/Issuers" }
         default: { $ref: "#/components/responses/NoOutcome" }
 
   /v1/status:
@@ -1146,6 +1290,14 @@ components:
             type: object
             required: [tokens]
             properties: { tokens: { type: array, items: { $ref: "#/components/schemas/TokenSpec" } } }
+    Issuers:
+      description: The oldest first.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [issuers]
+            properties: { issuers: { type: array, items: { $ref: "#/components/schemas/Issuer" } } }
     Text:
       description: A line for people.
       content: { text/plain: { schema: { type: string } } }
@@ -1213,15 +1365,70 @@ components:
       properties:
         code: { const: not_found }
         message: { type: string }
+    Scopes:
+      type: array
+      minItems: 1
+      items: { type: string, pattern: "^(monitor|read|read:.+|run|run:.+|consume|consume:.+|deploy|backup|admin)$" }
     TokenSpec:
       type: object
       required: [name, scopes]
       properties:
+        name: { type: string, description: "1 to 64 letters, digits, - or _. An exchanged token's is ISSUER/SUBJECT." }
+        scopes: { $ref: "#/components/schemas/Scopes" }
+        expires_unix_ms: { type: integer, format: int64, description: Its end. Without one it lasts until it is revoked. }
+        audit_reads: { type: boolean, description: Whether the audit log has each of its reads and runs. }
+        maker: { type: string, readOnly: true, description: "The caller that made it, or its issuer's URL." }
+        issuers: { type: array, items: { type: string }, readOnly: true, description: Those that gave it. }
+    Issuer:
+      type: object
+      required: [name, url, audience, claims, scopes]
+      properties:
         name: { type: string, pattern: "^[A-Za-z0-9_-]{1,64}$" }
-        scopes:
-          type: array
-          minItems: 1
-          items: { type: string, pattern: "^(monitor|read|run|run:.+|consume|consume:.+|deploy|backup|admin)$" }
+        url: { type: string, description: Exactly what its JWTs have as iss. }
+        audience: { type: string }
+        claims:
+          type: object
+          description: At least one. Each must be that text, or a list which has it.
+          additionalProperties: { type: string }
+        scopes: { $ref: "#/components/schemas/Scopes" }
+        audit_reads: { type: boolean }
+    Exchanged:
+      type: object
+      required: [token, name, expires_unix_ms]
+      properties:
+        token: { type: string }
+        name: { type: string }
+        expires_unix_ms: { type: integer, format: int64 }
+    SignInAttempt:
+      type: object
+      required: [issuer, device_code]
+      properties: { issuer: { type: string }, device_code: { type: string } }
+    SignInPrompt:
+      type: object
+      required: [attempt, url, user_code, interval_ms]
+      properties:
+        attempt: { $ref: "#/components/schemas/SignInAttempt" }
+        url: { type: string }
+        user_code: { type: string }
+        interval_ms: { type: integer, format: int64, description: The least time between two polls. }
+    SignInProgress:
+      type: object
+      required: [signed_in, slow_down_ms]
+      properties:
+        signed_in: { oneOf: [{ $ref: "#/components/schemas/Exchanged" }, { type: "null" }] }
+        slow_down_ms: { type: integer, format: int64, description: What to add to the time between polls. }
+    AuditState: { type: object, required: ["on"], properties: { "on": { type: boolean } } }
+    AuditEvent:
+      type: object
+      required: [unix_ms, caller, action, target, from, allowed]
+      properties:
+        unix_ms: { type: integer, format: int64 }
+        caller: { type: string }
+        action: { type: string }
+        target: { type: string }
+        from: { type: string }
+        allowed: { type: boolean }
+        count: { type: integer, format: int64, description: How many refusals it sums. }
     SortKey:
       type: array
       minItems: 1

@@ -111,6 +111,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [What packages expect](what-packages-expect.md): seeds at load, `crypto` and `URL`, and why zod was slow again
 - [Numbers that a double cannot hold](large-numbers.md)
 - [TLS, tokens and settings](security.md)
+- [Tokens that end, sign-on and the audit log](credentials.md)
 - [Revoking a token, at no cost to a commit](revocation.md)
 - [The dashboard](dashboard.md)
 - [Finding failures](failures.md), and redoing them from dead letters

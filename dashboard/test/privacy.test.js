@@ -7,6 +7,7 @@ import { join } from "node:path";
 import test, { after } from "node:test";
 import { connect } from "node:tls";
 import { PATIENCE_MS, startCluster } from "../../sdk/typescript/test/cluster.js";
+import { startIssuer } from "../../sdk/typescript/test/issuer.js";
 import { browser, go, press, see, seeRow } from "./page.js";
 
 const secured = await startCluster({ isSecured: true });
@@ -40,6 +41,31 @@ test("every worker's dashboard keeps its token in one tab", async (t) => {
     await otherTab.getByRole("dialog").waitFor();
   }
   assert.ok(!JSON.stringify(await profile.storageState()).includes(token));
+});
+
+test("a person signs in, reads within a prefix, and the page calls no other host", async (t) => {
+  const issuer = await startIssuer();
+  const profile = await browser.newContext({ ignoreHTTPSErrors: true });
+  t.after(() => (issuer.stop(), profile.close()));
+  profile.setDefaultTimeout(PATIENCE_MS);
+  const [page, origins] = [await profile.newPage(), new Set()];
+  page.on("request", (request) => origins.add(new URL(request.url()).origin));
+  await page.goto(`${secured.urls[0]}/#/keys?key=wallet:1`);
+  await press(page, "Sign in with single sign-on");
+  await page.getByText("no such issuer").waitFor();
+
+  await secured.operate("run", "increment", '{"keys": ["wallet:1", "promo:1"]}');
+  await secured.operate("issuers", "add", "sso", ...issuer.flags("u-17"), "--scopes=read:wallet:");
+  await press(page, "Sign in with single sign-on");
+  await page.getByText("ABCD-1234").waitFor();
+  issuer.approved = issuer.sign("u-17");
+  await see(page, "Value", "just before this read");
+  await see(page, "Names", "wallet:1");
+  await page.getByText("lacks the monitor scope").waitFor();
+  await page.getByLabel("Prefix").fill("promo:");
+  await press(page, "List");
+  await see(page, "Names", "may not do this");
+  assert.deepEqual([...origins], [secured.urls[0]]);
 });
 
 const SECRET = "hush-4711";

@@ -53,10 +53,11 @@ async function expect(status, call, { body, headers } = {}) {
   const type = response.headers.get("content-type")?.split(";")[0] ?? "";
   const content = (operation.responses[status] ?? operation.responses.default)?.content?.[type];
   assert.ok(content, `${call}: ${status} as ${type} is not described`);
+  assert.ok(text || type.includes("jsonl"), `${call} has no body`);
   const values = type.includes("json")
     ? text
-        .trim()
         .split("\n")
+        .filter(Boolean)
         .map((line) => JSON.parse(line))
     : [text];
   for (const value of values) {
@@ -173,6 +174,29 @@ test("answers fit their descriptions", async () => {
   await expect(200, "DELETE /v1/tokens/app");
   await expect(200, "POST /v1/tokens", { body: '{"name": "App", "scopes": ["read"]}' });
   await expect(200, "DELETE /v1/by-name/tokens?name=App");
+  const brief = { name: "exchange", scopes: ["read:a"], expires_unix_ms: Date.now() + 3600_000 };
+  await expect(200, "POST /v1/tokens", { body: JSON.stringify(brief) });
+  await expect(200, "GET /v1/tokens");
+  await expect(200, "DELETE /v1/tokens/exchange");
+  const issuer = {
+    url: "https://sso.invalid",
+    audience: "a",
+    claims: { a: "b" },
+    scopes: ["read"],
+  };
+  for (const name of ["sso", "Sso"]) {
+    await expect(200, "POST /v1/issuers", { body: JSON.stringify({ name, ...issuer }) });
+  }
+  await expect(200, "GET /v1/issuers");
+  await expect(200, "DELETE /v1/issuers/sso");
+  await expect(200, "DELETE /v1/by-name/issuers?name=Sso");
+  // This cluster is open, so it has no callers to sign in or to audit.
+  await expect(400, "POST /v1/tokens/exchange", { body: '{"jwt": "a.b.c"}' });
+  await expect(400, "POST /v1/sign-in");
+  await expect(400, "POST /v1/sign-in/poll", { body: '{"issuer": "sso", "device_code": "d"}' });
+  await expect(400, "PUT /v1/audit");
+  await expect(200, "DELETE /v1/audit");
+  await expect(200, "GET /v1/audit?since_unix_ms=1");
   const slashes = { body: '{"keys": ["a//b"]}', headers: { "idempotency-key": "../id" } };
   await expect(200, "POST /v1/by-name/workflows?name=increment", slashes);
   await expect(200, "POST /v1/by-name/dry-runs?name=increment", slashes);

@@ -36,6 +36,9 @@ type Config struct {
 	URLs []string
 	// Token is sent as a bearer token, and only to https URLs. The default is LEASEFLOW_TOKEN.
 	Token string
+	// TokenFile takes the place of Token. It has a token, or an issuer's JWT to exchange for one, and
+	// is read again when it changes. The default is LEASEFLOW_TOKEN_FILE.
+	TokenFile string
 	// CAFile is a PEM file of the only authorities to trust. The default is LEASEFLOW_CA,
 	// or else the system's.
 	CAFile string
@@ -66,7 +69,20 @@ func New(config Config) (*Client, error) {
 	if len(config.URLs) == 0 {
 		config.URLs = strings.Split(or(os.Getenv("LEASEFLOW_URL"), urlDefault), ",")
 	}
-	config.Token = or(config.Token, os.Getenv("LEASEFLOW_TOKEN"))
+	if config.Token == "" && config.TokenFile == "" {
+		config.Token, config.TokenFile = os.Getenv("LEASEFLOW_TOKEN"), os.Getenv("LEASEFLOW_TOKEN_FILE")
+	}
+	var file *tokenFile
+	if config.TokenFile != "" {
+		if config.Token != "" {
+			return nil, errors.New("leaseflow: give a token or a token file, and not both")
+		}
+		path, err := anchored(config.TokenFile)
+		if err != nil {
+			return nil, err
+		}
+		file = &tokenFile{path: path}
+	}
 	if !isVisibleASCII(config.Token) {
 		return nil, errors.New("leaseflow: a token is made of visible ASCII characters, with no line break")
 	}
@@ -81,7 +97,7 @@ func New(config Config) (*Client, error) {
 	c := &Client{timeout: or(config.Timeout, timeoutDefault), transport: newTransport(caFile, trust)}
 	c.life, c.end = context.WithCancel(context.Background())
 	for _, address := range config.URLs {
-		w, err := newWorker(c.life, strings.TrimSpace(address), c.transport, config)
+		w, err := newWorker(c.life, strings.TrimSpace(address), c.transport, file, config)
 		if err != nil {
 			return nil, err
 		}

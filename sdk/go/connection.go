@@ -25,6 +25,8 @@ type connection struct {
 	// reason is set before closed is closed.
 	reason error
 	once   sync.Once
+	// token is the one that opened it, which it keeps.
+	token string
 
 	mutex      sync.Mutex
 	nextNumber uint64

@@ -78,6 +78,7 @@ const (
 	verbRelease
 	verbChanges
 	verbGreet
+	verbExchange
 )
 
 type request struct {
@@ -104,7 +105,7 @@ type answer struct {
 	Events                []Event
 	Receipt               uint64
 	Lost                  []string
-	Digest                string
+	Digest, Token         string
 	advice                *advice
 	stream                *stream
 }

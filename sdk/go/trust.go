@@ -33,7 +33,7 @@ func anchored(file string) (string, error) {
 	}
 	dir, err := syscall.Getwd()
 	if err != nil {
-		return "", fmt.Errorf("leaseflow: cannot find the CA file: %w", err)
+		return "", fmt.Errorf("leaseflow: cannot find %s: %w", file, err)
 	}
 	return dir + "/" + file, nil
 }

@@ -49,6 +49,7 @@ var plainName = regexp.MustCompile(`^[a-z0-9_-]+([.:][a-z0-9_-]+)*$`)
 
 type worker struct {
 	url, token  string
+	tokenFile   *tokenFile
 	isBatching  bool
 	transport   *http.Transport
 	life        context.Context
@@ -82,7 +83,7 @@ func newTransport(caFile string, atStart *tls.Config) *http.Transport {
 	}
 }
 
-func newWorker(life context.Context, address string, transport *http.Transport, config Config) (*worker, error) {
+func newWorker(life context.Context, address string, transport *http.Transport, file *tokenFile, config Config) (*worker, error) {
 	parsed, err := url.Parse(address)
 	if err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Host == "" {
 		message := fmt.Sprintf("%q is not a worker's URL, such as %s", address, urlDefault)
@@ -91,9 +92,9 @@ func newWorker(life context.Context, address string, transport *http.Transport, 
 	root := parsed.Scheme + "://" + parsed.Host + strings.TrimSuffix(parsed.EscapedPath(), "/")
 	if parsed.Scheme != "https" {
 		// Only a secured worker takes a token, so one sent in the clear could only be stolen.
-		config.Token = ""
+		config.Token, file = "", nil
 	}
-	return &worker{url: root, token: config.Token, isBatching: !config.DisableBatching, transport: transport, life: life}, nil
+	return &worker{url: root, token: config.Token, tokenFile: file, isBatching: !config.DisableBatching, transport: transport, life: life}, nil
 }
 
 // attempt gives the worker's answer, or one that stands for there being none.
@@ -106,6 +107,21 @@ func (w *worker) attempt(ctx context.Context, r *request, patience time.Duration
 			return g.failure
 		}
 	}
+	if w.tokenFile != nil {
+		return w.tokenFile.attempt(ctx, w, r, patience, deadline)
+	}
+	return w.attemptGreeted(ctx, r, patience, deadline)
+}
+
+func (w *worker) currentToken() string {
+	if w.tokenFile == nil {
+		return w.token
+	}
+	token, _ := w.tokenFile.current()
+	return token
+}
+
+func (w *worker) attemptGreeted(ctx context.Context, r *request, patience time.Duration, deadline time.Time) answer {
 	timeout := lesser(patience, time.Until(deadline))
 	if r.verb == verbChanges {
 		return w.openFeed(ctx, r.subject, timeout)
@@ -161,12 +177,12 @@ func (w *worker) greet() *greeting {
 // connect gives the batched connection, if one is open. Otherwise it starts to make one, and
 // gives what to wait for, unless the last try failed.
 func (w *worker) connect() (open *connection, upgrading <-chan struct{}) {
-	if c := w.connection.Load(); c.isOpen() || !w.isBatching {
+	if c := w.connection.Load(); w.isUsable(c) || !w.isBatching {
 		return c, nil
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if c := w.connection.Load(); c.isOpen() {
+	if c := w.connection.Load(); w.isUsable(c) {
 		return c, nil
 	}
 	if w.upgrading == nil && time.Now().After(w.retryAt) {
@@ -191,7 +207,16 @@ func (w *worker) connect() (open *connection, upgrading <-chan struct{}) {
 	return nil, w.upgrading
 }
 
+// isUsable closes a connection whose token has been replaced.
+func (w *worker) isUsable(c *connection) bool {
+	if w.tokenFile != nil && c != nil && c.token != w.currentToken() {
+		c.close(errTokenReplaced)
+	}
+	return c.isOpen()
+}
+
 func (w *worker) upgrade() *connection {
+	token := w.currentToken()
 	ctx, cancel := context.WithTimeout(w.life, greetingTimeout)
 	defer cancel()
 	header := http.Header{"Connection": {"upgrade"}, "Upgrade": {upgrade}}
@@ -204,7 +229,9 @@ func (w *worker) upgrade() *connection {
 		response.Body.Close()
 		return nil
 	}
-	return newConnection(w.life, stream)
+	c := newConnection(w.life, stream)
+	c.token = token
+	return c
 }
 
 // exchange makes one request in plain HTTP. Within longest, each piece of the answer renews the
@@ -285,8 +312,8 @@ func (w *worker) roundTrip(ctx context.Context, method, path string, header http
 	if len(path) <= repeatedPathBytesMax {
 		header.Set("Accept", or(header.Get("Accept"), "*/*")+`; target="`+path+`"`)
 	}
-	if w.token != "" {
-		header.Set("Authorization", "Bearer "+w.token)
+	if token := w.currentToken(); token != "" {
+		header.Set("Authorization", "Bearer "+token)
 	}
 	return w.transport.RoundTrip(sending)
 }
@@ -347,6 +374,8 @@ func toHTTP(r *request) (method, path string, header http.Header) {
 		return "POST", target("topics", r.subject, "/ack"), header
 	case verbLease:
 		return "POST", target("topics", r.subject, "/lease"), header
+	case verbExchange:
+		return "POST", "/v1/tokens/exchange", header
 	case verbRelease:
 		return "POST", target("topics", r.subject, "/release"), header
 	}
@@ -363,6 +392,8 @@ func isFromWorker(v verb, status int, a *answer) bool {
 		return a.Keys != nil
 	case status == http.StatusOK && v == verbReceive:
 		return a.Events != nil
+	case status == http.StatusOK && v == verbExchange:
+		return a.Token != ""
 	case status == http.StatusOK && v == verbWatch:
 		return a.Digest != ""
 	case status == http.StatusOK:

@@ -25,6 +25,11 @@ export interface ClientOptions {
   urls?: string | readonly string[];
   /** Sent as a bearer token, and only to `https` URLs. The default is `LEASEFLOW_TOKEN`. */
   token?: string;
+  /**
+   * In place of `token`: a file with a token, or with an issuer's JWT to exchange for one. It is
+   * read again when it changes. The default is `LEASEFLOW_TOKEN_FILE`.
+   */
+  tokenFile?: string;
   /** A PEM file of the only authorities to trust. The default is `LEASEFLOW_CA`. */
   caFile?: string;
   /** The bound on each call, retries included. The default is 10,000. */

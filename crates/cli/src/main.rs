@@ -31,7 +31,8 @@ use leaseflow_protocol::version::{Program, Versions};
 use tokio::runtime::{self, Runtime};
 
 use crate::admin::{
-    archive, deploy, failures, id_window, standby, status, stores, tokens, topics, upgrade,
+    archive, audit, deploy, failures, id_window, issuers, login, standby, status, stores, tokens,
+    topics, upgrade,
 };
 use crate::data::{backup, changes, dead_letters, each, import, read, restore, run};
 use crate::nodes::{certs, cluster, store, worker};
@@ -104,6 +105,13 @@ enum Command {
     /// Make, list and revoke access tokens.
     #[command(subcommand)]
     Tokens(tokens::Command),
+    /// Let people and programs exchange an OpenID Connect issuer's JWTs for tokens.
+    #[command(subcommand)]
+    Issuers(issuers::Command),
+    /// Sign in at an issuer, and get a token.
+    Login(login::Args),
+    /// Show who made each administrative call and who was refused, or turn that log on or off.
+    Audit(audit::Args),
     /// Print a script that completes commands and flags in a shell.
     Completions { shell: clap_complete::Shell },
     /// Measure a ride-settling job on a real cluster, and check its books.
@@ -214,6 +222,9 @@ fn run(command: Command) -> Result<ExitCode> {
             Command::Upgrade(command) => upgrade::run(command).await?,
             Command::Certs(args) => certs::run(args)?,
             Command::Tokens(command) => tokens::run(command).await?,
+            Command::Issuers(command) => issuers::run(command).await?,
+            Command::Login(args) => login::run(args).await?,
+            Command::Audit(args) => audit::run(args).await?,
             Command::Completions { shell } => print_completions(shell)?,
             Command::Get(args) => read::get(args).await?,
             Command::Keys(args) => read::keys(args).await?,

@@ -12,7 +12,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use leaseflow_net::lines::JSON_LINES;
-use leaseflow_protocol::access::{NewToken, TokenSpec, TokenSpecs};
 use leaseflow_protocol::admin::{
     HEARTBEAT_HEADER, REPLACES_HEADER, SEEN_REVISION_HEADER, SNAPSHOT_HEADER,
 };
@@ -363,23 +362,6 @@ impl Client {
         Ok(body::chunks(response, self.timeout, what))
     }
 
-    /// Makes an access token, and gives its secret. Nothing can show that again.
-    pub async fn create_token(&self, spec: &TokenSpec) -> Result<String, Error> {
-        let body = serde_json::to_vec(spec).expect("a name and scopes can be encoded");
-        Ok(self.call::<NewToken>(Method::POST, "/v1/tokens", body).await?.token)
-    }
-
-    /// The name and the scopes of every token that is good.
-    pub async fn tokens(&self) -> Result<Vec<TokenSpec>, Error> {
-        Ok(self.call::<TokenSpecs>(Method::GET, "/v1/tokens", "").await?.tokens)
-    }
-
-    /// Revokes the token called `name`. Nodes normally hear of it within half a second.
-    pub async fn revoke_token(&self, name: &str) -> Result<(), Error> {
-        let path = target("tokens", name, "");
-        self.call::<TokenSpecs>(Method::DELETE, &path, "").await.map(drop)
-    }
-
     pub(crate) async fn call<T: DeserializeOwned>(
         &self,
         verb: Method,
@@ -433,16 +415,18 @@ impl Client {
         request: RequestBuilder,
         deadline: Instant,
     ) -> Result<Response, Error> {
+        endpoint.prepare_token().await.map_err(Error::Refused)?;
         let timeout_ms = (deadline - Instant::now()).as_micros().div_ceil(1000).max(1);
         let request = request.header("leaseflow-timeout-ms", timeout_ms.to_string());
         let heartbeat_ms = (self.timeout / HEARTBEATS_PER_TIMEOUT).as_millis();
         let request = request.header(HEARTBEAT_HEADER, heartbeat_ms.to_string());
         // The worker gets the time to say what held it up.
-        let Ok(response) = timeout_at(deadline + self.timeout / 8, request.send()).await else {
+        let Ok(response) = timeout_at(deadline + self.timeout / 8, endpoint.send(request)).await
+        else {
             let message = format!("{} did not answer in time", endpoint.url());
             return Err(Error::Unknown(Problem::new(Code::Timeout, message)));
         };
-        let response = response.map_err(|error| {
+        let (response, _) = response.map_err(|error| {
             let message = endpoint.explain(&error);
             if error.is_connect() { Error::Address(message) } else { unknown(message) }
         })?;
@@ -467,7 +451,7 @@ fn may_be_repeated(method: &Method, target: &str) -> bool {
 }
 
 /// The path and query of a call about `name`, which is in the path only if no proxy would tidy it.
-fn target(collection: &str, name: &str, verb: &str) -> String {
+pub(crate) fn target(collection: &str, name: &str, verb: &str) -> String {
     let is_plain = |byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_' | b'-');
     if name.split(['.', ':']).all(|word| !word.is_empty() && word.bytes().all(is_plain)) {
         format!("/v1/{collection}/{name}{verb}")

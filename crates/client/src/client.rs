@@ -63,13 +63,18 @@ impl Client {
         let mut connections = connections.collect::<Result<Vec<_>, _>>()?;
         let (index, open) = open_any(&connections).await?;
         connections[index] = open;
-        Ok(Self {
+        Ok(Self::over(connections, index))
+    }
+
+    /// One that asks the worker at `index` first.
+    pub(crate) fn over(connections: Vec<Connection>, index: usize) -> Self {
+        Self {
             pool: Arc::new(Pool::new(connections)),
             preferred: Arc::new(AtomicUsize::new(index)),
             budget: Arc::default(),
             pace: Arc::default(),
             timeout: Duration::from_millis(TIMEOUT_MS_DEFAULT.into()),
-        })
+        }
     }
 
     /// Fails if its URLs lead to more than one cluster, since each call would go to any of them.

@@ -16,6 +16,7 @@ use leaseflow_net::wire::Reader;
 use leaseflow_protocol::batch::{Call, FRAME_BYTES_MAX, Return};
 use parking_lot::Mutex;
 use reqwest::Upgraded;
+use reqwest::header::HeaderValue;
 use tokio::io::{AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::sleep;
@@ -36,6 +37,8 @@ const ROUTE_SILENCE_MAX: Duration = Duration::from_millis(250);
 const WRITE_BYTES_MAX: usize = 256 << 10;
 /// Calls in flight with no upgrade, each of which takes a socket. Watches are not counted.
 const POSTS_MAX: usize = 64;
+/// A stream keeps the token that opened it, so a new token needs a new stream.
+const REPLACED: &str = "its token was replaced";
 const UPGRADE_PAUSE_MAX: Duration = Duration::from_secs(60);
 
 /// A connection to one worker, which reconnects by itself. Clones share it.
@@ -314,7 +317,8 @@ impl Shared {
         *self.overdue_since.lock() = None;
         let (source, sink) = tokio::io::split(stream.bytes);
         let reason = tokio::select! {
-            Err(error) = self.read(source) => error.to_string(),
+            () = self.endpoint.token_changed(stream.token.as_ref()) => REPLACED.to_owned(),
+            Err(error) = self.read(source, stream.token.as_ref()) => error.to_string(),
             Err(error) = self.write(sink) => error.to_string(),
             () = self.fall_silent() => "it stopped answering".to_owned(),
         };
@@ -322,7 +326,11 @@ impl Shared {
         self.fail_if(|waiting| waiting.sent, Problem::new(Code::Unavailable, message));
     }
 
-    async fn read(&self, source: ReadHalf<Upgraded>) -> io::Result<Infallible> {
+    async fn read(
+        &self,
+        source: ReadHalf<Upgraded>,
+        token: Option<&HeaderValue>,
+    ) -> io::Result<Infallible> {
         let mut reader = Reader::new(source, FRAME_BYTES_MAX);
         loop {
             let mut next = Some(reader.next().await?);
@@ -330,6 +338,9 @@ impl Shared {
             while let Some(Return { number, answer, advice }) = next {
                 if let Some((advice, (routes, _))) = advice.zip(self.routes.get()) {
                     routes.learn(advice);
+                }
+                if self.endpoint.is_mended(&answer, token).await {
+                    return Err(io::Error::other(REPLACED));
                 }
                 self.handle_answer(number, answer);
                 next = reader.buffered()?;

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use reqwest::header::{AUTHORIZATION, HeaderMap, HeaderValue};
 use reqwest::{ClientBuilder, redirect};
 
-use crate::Error;
+use crate::{Error, TokenFile};
 
 /// What a secured cluster asks of a client. The default is enough for an open one.
 #[derive(Clone, Default)]
@@ -17,6 +17,10 @@ pub struct Credentials {
     /// An access token. Prefer the variable, since other users can see a command line.
     #[cfg_attr(feature = "clap", arg(long, env = "LEASEFLOW_TOKEN", hide_env_values = true))]
     pub token: Option<String>,
+    /// A file with a token, or with an issuer's JWT to exchange for one. It is read again when it
+    /// changes.
+    #[cfg_attr(feature = "clap", arg(long, value_name = "FILE", env = "LEASEFLOW_TOKEN_FILE"))]
+    pub token_file: Option<TokenFile>,
     /// A PEM file of the only authorities to trust, in place of the system's.
     #[cfg_attr(feature = "clap", arg(long, value_name = "FILE", env = "LEASEFLOW_CA"))]
     pub ca: Option<PathBuf>,
@@ -26,7 +30,8 @@ pub struct Credentials {
 }
 
 impl Credentials {
-    /// An HTTP client that uses them, for `url` and others with its scheme.
+    /// An HTTP client that uses them, for `url` and others with its scheme. Of a token file, it has
+    /// only the token that a [`Client`](crate::Client) last took from that.
     pub fn http(&self, url: &str) -> Result<ClientBuilder, Error> {
         let builder = ClientBuilder::new().no_proxy().redirect(redirect::Policy::none());
         if !url.get(..6).is_some_and(|scheme| scheme.eq_ignore_ascii_case("https:")) {
@@ -36,10 +41,13 @@ impl Credentials {
         let tls = tls.map_err(|error| Error::Address(error.to_string()))?;
         let mut headers = HeaderMap::new();
         if let Some(token) = self.token.as_deref().map(str::trim).filter(|it| !it.is_empty()) {
-            let garbled = |_| Error::Address("the token is not one line of text".into());
-            let mut value = HeaderValue::try_from(format!("Bearer {token}")).map_err(garbled)?;
-            value.set_sensitive(true);
-            headers.insert(AUTHORIZATION, value);
+            if self.token_file.is_some() {
+                let advice = "give a token or a token file, and not both; check LEASEFLOW_TOKEN";
+                return Err(Error::Address(advice.into()));
+            }
+            headers.insert(AUTHORIZATION, authorization(token)?);
+        } else if let Some(token) = self.token_file.as_ref().and_then(TokenFile::token) {
+            headers.insert(AUTHORIZATION, token);
         }
         Ok(builder.use_preconfigured_tls(tls).https_only(true).default_headers(headers))
     }
@@ -49,8 +57,16 @@ impl Credentials {
         let token = self.token.as_ref().map(|token| ("LEASEFLOW_TOKEN", token.as_ref()));
         let ca = self.ca.as_ref().map(|file| ("LEASEFLOW_CA", file.as_ref()));
         let tls_dir = self.tls_dir.as_ref().map(|dir| ("LEASEFLOW_TLS_DIR", dir.as_ref()));
-        [token, ca, tls_dir].into_iter().flatten()
+        let file = self.token_file.as_ref().map(|it| ("LEASEFLOW_TOKEN_FILE", it.path().as_ref()));
+        [token, file, ca, tls_dir].into_iter().flatten()
     }
+}
+
+pub(crate) fn authorization(token: &str) -> Result<HeaderValue, Error> {
+    let garbled = |_| Error::Address("the token is not one line of text".into());
+    let mut value = HeaderValue::try_from(format!("Bearer {token}")).map_err(garbled)?;
+    value.set_sensitive(true);
+    Ok(value)
 }
 
 impl fmt::Debug for Credentials {

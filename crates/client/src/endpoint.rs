@@ -8,14 +8,18 @@ use futures::future::maybe_done;
 use leaseflow_net::lines::MARKED_JSON_LINES;
 use leaseflow_protocol::admin::TARGET_HEADER;
 use leaseflow_protocol::batch;
+use leaseflow_protocol::sign_on::{Exchange, Exchanged};
 use reqwest::header::HeaderValue;
-use reqwest::{Method, RequestBuilder, StatusCode, Upgraded, Url, header};
+use reqwest::{Method, RequestBuilder, Response, StatusCode, Upgraded, Url, header};
 use serde::Deserialize;
 use tokio::time::sleep;
 
-use crate::{Code, Credentials, Error, Problem};
+use crate::token_file::READ_INTERVAL;
+use crate::{Answer, Code, Credentials, Error, Problem, TokenFile};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// Longer than a worker waits for an issuer.
+const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(8);
 /// A path up to this long is in `Accept` too, for a proxy that drops the headers that it does not know.
 const REPEATED_PATH_BYTES_MAX: usize = 4096;
 
@@ -23,6 +27,8 @@ const REPEATED_PATH_BYTES_MAX: usize = 4096;
 pub(crate) struct Endpoint {
     url: Url,
     http: reqwest::Client,
+    /// Only if the URL is `https`.
+    token_file: Option<TokenFile>,
 }
 
 /// A stream that speaks the batched protocol.
@@ -30,6 +36,8 @@ pub(crate) struct Stream {
     pub(crate) bytes: Upgraded,
     /// The id of the worker's cluster, if it says.
     pub(crate) cluster: Option<HeaderValue>,
+    /// The one from a token file that it was opened with.
+    pub(crate) token: Option<HeaderValue>,
 }
 
 /// The way that calls take to a worker.
@@ -76,7 +84,72 @@ impl Endpoint {
                 ))
             })?;
         let http = credentials.http(url.as_str())?.connect_timeout(CONNECT_TIMEOUT).build();
-        Ok(Self { url, http: http.map_err(|error| Error::Address(root_cause(&error)))? })
+        let token_file = credentials.token_file.clone().filter(|_| url.scheme() == "https");
+        Ok(Self {
+            url,
+            http: http.map_err(|error| Error::Address(root_cause(&error)))?,
+            token_file,
+        })
+    }
+
+    /// Fails if there is a token file, and it has never given a token.
+    pub(crate) async fn prepare_token(&self) -> Result<(), Problem> {
+        let Some(file) = &self.token_file else { return Ok(()) };
+        Box::pin(file.keep_fresh(self)).await
+    }
+
+    /// Whether `answer` is a refusal of `token`, and the token file now gives another.
+    pub(crate) async fn is_mended(&self, answer: &Answer, token: Option<&HeaderValue>) -> bool {
+        let (Some(file), Answer::Refused(why) | Answer::Unknown(why)) = (&self.token_file, answer)
+        else {
+            return false;
+        };
+        why.code == Code::Unauthenticated && Box::pin(file.replace(token, self)).await
+    }
+
+    /// Ends once the token file gives another than `token`.
+    pub(crate) async fn token_changed(&self, token: Option<&HeaderValue>) {
+        let Some(file) = &self.token_file else { return pending().await };
+        while file.token().as_ref() == token {
+            sleep(READ_INTERVAL / 4).await;
+            _ = self.prepare_token().await;
+        }
+    }
+
+    /// Sends a request with the token file's token, which it gives too. One that is refused for its
+    /// token has had no effects, so it is sent once more if there is another by then.
+    pub(crate) async fn send(
+        &self,
+        request: RequestBuilder,
+    ) -> reqwest::Result<(Response, Option<HeaderValue>)> {
+        let Some(file) = &self.token_file else { return Ok((request.send().await?, None)) };
+        let send = async |request: RequestBuilder| {
+            let token = file.token();
+            let headers = token.iter().map(|token| (header::AUTHORIZATION, token.clone()));
+            Ok((request.headers(headers.collect()).send().await?, token))
+        };
+        let again = request.try_clone();
+        let (response, token) = send(request).await?;
+        if let Some(again) = again.filter(|_| response.status() == StatusCode::UNAUTHORIZED)
+            && Box::pin(file.replace(token.as_ref(), self)).await
+        {
+            return send(again).await;
+        }
+        Ok((response, token))
+    }
+
+    /// Gives a token for a JWT. An error says first whether the worker answered.
+    pub(crate) async fn exchange(&self, jwt: &str) -> Result<String, (bool, Problem)> {
+        let request = self.request(Method::POST, "/v1/tokens/exchange");
+        let request = request.json(&Exchange { jwt: jwt.to_owned() }).timeout(EXCHANGE_TIMEOUT);
+        let lost = |error| (false, Problem::new(Code::Unavailable, self.explain(&error)));
+        let response = request.send().await.map_err(lost)?;
+        let (status, body) = (response.status(), response.bytes().await.map_err(lost)?);
+        serde_json::from_slice(&body).map(|Exchanged { token, .. }| token).map_err(|_| {
+            let (Failure::Refused(problem) | Failure::Unknown(problem)) =
+                self.failure(status, &body);
+            (true, problem)
+        })
     }
 
     pub(crate) fn url(&self) -> &str {
@@ -95,6 +168,7 @@ impl Endpoint {
 
     /// Finds a way to make calls, or says why there is none.
     pub(crate) async fn open(&self) -> Result<Link, Problem> {
+        self.prepare_token().await?;
         let mut greeting = pin!(maybe_done(self.greet(CONNECT_TIMEOUT)));
         // A proxy may leave an upgrade hanging. To ask only after that would double the wait for
         // a worker that is frozen.
@@ -131,17 +205,17 @@ impl Endpoint {
         let request = self.request(Method::GET, batch::PATH);
         let request =
             request.header(header::CONNECTION, "upgrade").header(header::UPGRADE, batch::UPGRADE);
-        let Ok(response) = tokio::time::timeout(CONNECT_TIMEOUT, request.send()).await else {
+        let Ok(response) = tokio::time::timeout(CONNECT_TIMEOUT, self.send(request)).await else {
             let message = format!("{url} does not answer; check the address and the network");
             return Err(NoUpgrade::Unanswered(unavailable(message)));
         };
-        let response = response.map_err(lost)?;
+        let (response, token) = response.map_err(lost)?;
         match response.status() {
             StatusCode::SWITCHING_PROTOCOLS => {
                 let cluster = response.headers().get(batch::CLUSTER).cloned();
                 let bytes = response.upgrade().await;
                 let bytes = bytes.map_err(lost)?;
-                Ok(Stream { bytes, cluster })
+                Ok(Stream { bytes, cluster, token })
             }
             StatusCode::UPGRADE_REQUIRED => Err(NoUpgrade::NotPassed(unavailable(format!(
                 "{url} does not speak {}; use a client of the same version as the cluster",

@@ -13,6 +13,7 @@
 //! # }
 //! ```
 
+mod access;
 mod admin;
 mod archive;
 mod body;
@@ -29,6 +30,7 @@ mod pool;
 mod recipient;
 mod routes;
 mod table;
+mod token_file;
 mod watch;
 
 pub use body::Download;
@@ -46,3 +48,4 @@ pub use leaseflow_protocol::request::{Answer, Code, Operation, Outcome, Problem}
 pub use leaseflow_protocol::{Id, IdWindow, Value};
 pub use pool::Pool;
 pub use recipient::Completions;
+pub use token_file::TokenFile;

@@ -17,7 +17,7 @@ impl Endpoint {
     /// Checks that a worker takes such calls, and gives the id of its cluster, if it says.
     pub(crate) async fn greet(&self, timeout: Duration) -> Result<Option<HeaderValue>, Problem> {
         let response = self.accepted(self.posting(Vec::new()).timeout(timeout)).await;
-        let response = response.map_err(|(Failure::Refused(it) | Failure::Unknown(it))| it)?;
+        let (response, _) = response.map_err(|(Failure::Refused(it) | Failure::Unknown(it))| it)?;
         Ok(response.headers().get(batch::CLUSTER).cloned())
     }
 
@@ -26,11 +26,16 @@ impl Endpoint {
         let request = self.posting(body).header("leaseflow-timeout-ms", timeout_ms);
         let request = request.timeout(Duration::from_millis(timeout_ms.into()) + GRACE);
         match self.accepted(request).await {
-            Ok(response) => {
+            Ok((response, token)) => {
                 let body = response.bytes().await.unwrap_or_default();
-                postcard::from_bytes(&body).unwrap_or_else(|_| {
-                    Answer::Unknown(unavailable(format!("{} broke off its answer", self.url())))
-                })
+                let why = match postcard::from_bytes(&body) {
+                    Ok(answer) if self.is_mended(&answer, token.as_ref()).await => {
+                        "refused a token that is replaced"
+                    }
+                    Ok(answer) => return answer,
+                    Err(_) => "broke off its answer",
+                };
+                Answer::Unknown(unavailable(format!("{} {why}", self.url())))
             }
             Err(Failure::Refused(problem)) if is_passing(problem.code) => {
                 Answer::turned_away(operation.id().is_some(), problem)
@@ -44,12 +49,17 @@ impl Endpoint {
         self.request(Method::POST, batch::PATH).header(CONTENT_TYPE, batch::MEDIA_TYPE).body(body)
     }
 
-    async fn accepted(&self, request: RequestBuilder) -> Result<Response, Failure> {
+    /// Gives any token of a token file that it was sent with too.
+    async fn accepted(
+        &self,
+        request: RequestBuilder,
+    ) -> Result<(Response, Option<HeaderValue>), Failure> {
         let lost = |error| Failure::Unknown(unavailable(self.explain(&error)));
-        let response = request.send().await.map_err(lost)?;
+        self.prepare_token().await.map_err(Failure::Refused)?;
+        let (response, token) = self.send(request).await.map_err(lost)?;
         let (status, kind) = (response.status(), response.headers().get(CONTENT_TYPE));
         if status == StatusCode::OK && kind.is_some_and(|kind| kind == batch::MEDIA_TYPE) {
-            return Ok(response);
+            return Ok((response, token));
         }
         Err(self.failure(status, &response.bytes().await.map_err(lost)?))
     }

@@ -29,7 +29,11 @@ pub(crate) fn token_file(dir: &Path) -> PathBuf {
 
 pub(crate) fn credentials(dir: &Path, is_secured: bool) -> Credentials {
     let token = fs::read_to_string(token_file(dir)).ok().map(|text| text.trim().to_owned());
-    Credentials { token, ca: is_secured.then(|| authority(dir).ca_file()), tls_dir: None }
+    Credentials {
+        token,
+        ca: is_secured.then(|| authority(dir).ca_file()),
+        ..Credentials::default()
+    }
 }
 
 pub(crate) fn operator_dir(dir: &Path) -> PathBuf {
@@ -52,7 +56,7 @@ pub(crate) async fn make_first_token(dir: &Path, worker_urls: &[String]) -> Resu
     let client = Client::connect_with(worker_urls.first(), &operator).await?;
     // An earlier `up` may have made one, and been stopped before it could save it.
     let name = format!("admin-{:04x}", rand::random::<u16>());
-    let token = client.create_token(&TokenSpec { name, scopes: vec![Scope::Admin] }).await?;
+    let token = client.create_token(&TokenSpec::new(name, vec![Scope::Admin])).await?;
     let path = token_file(dir);
     let file = File::options().write(true).create_new(true).mode(0o600).open(&path);
     file.and_then(|mut file| writeln!(file, "{token}"))

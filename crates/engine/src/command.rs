@@ -35,6 +35,11 @@ impl From<Operation> for Command {
 }
 
 impl Command {
+    /// Commits an event of the audit log, which is JSON. Answered by `Found`.
+    pub fn audit(event: Value) -> Self {
+        Self::Queue(crate::layers::queues::QueueStep::Audit(event).encode())
+    }
+
     /// Turns a client's run into a query, if it calls one.
     pub(crate) fn or_query(self, is_query: impl Fn(&str) -> bool) -> Self {
         let query = |workflow, arguments, mode, id| match id {

@@ -10,9 +10,12 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 use crate::request::{Code, Operation, Problem};
+use crate::self_describing::is_default;
+use crate::sign_on::Issuer;
+use crate::version::ClusterVersion;
 use crate::workflow::is_topic;
 
-/// One thing that a token allows. In text: `monitor`, `read`, `run:NAME`, `run`,
+/// One thing that a token allows. In text: `monitor`, `read`, `read:PREFIX`, `run:NAME`, `run`,
 /// `consume:TOPIC`, `consume`, `deploy`, `backup`, `admin`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, derive_more::Display)]
 #[display(rename_all = "snake_case")]
@@ -40,6 +43,9 @@ pub enum Scope {
     ConsumeAny,
     /// Taking a backup, which has every key and outcome.
     Backup,
+    /// Reading the keys that begin with this. No outcome, and nothing that [`Scope::Monitor`] allows.
+    #[display("read:{_0}")]
+    ReadPrefix(String),
 }
 
 /// What a call asks of its caller.
@@ -51,7 +57,11 @@ pub enum Need<'a> {
     Monitor,
     /// See [`Scope::Read`].
     Read,
-    /// The same, to look an id up.
+    /// The right to read this key, and so every key that begins with it.
+    ReadWithin(&'a str),
+    /// The right to read some keys. The call must then ask for [`Need::ReadWithin`].
+    ReadSome,
+    /// [`Need::Read`], to look an id up.
     Outcome,
     /// The right to run this workflow.
     Run(&'a str),
@@ -76,7 +86,7 @@ impl<'a> Need<'a> {
             Operation::Run { workflow, .. } | Operation::RunWith { workflow, .. } => {
                 Self::Run(workflow)
             }
-            Operation::Get { .. } => Self::Read,
+            Operation::Get { key } => Self::ReadWithin(key),
             Operation::Outcome { .. } => Self::Outcome,
             Operation::Cancel { .. } => Self::Cancel,
             Operation::Import { .. }
@@ -94,6 +104,14 @@ impl<'a> Need<'a> {
             Self::Token => true,
             Self::Monitor => has(Scope::Monitor) || has(Scope::Read) || has(Scope::Deploy),
             Self::Read | Self::Outcome => has(Scope::Read),
+            Self::ReadWithin(key) => {
+                let covers_it =
+                    |scope: &_| matches!(scope, Scope::ReadPrefix(it) if key.starts_with(it));
+                has(Scope::Read) || scopes.iter().any(covers_it)
+            }
+            Self::ReadSome => {
+                scopes.iter().any(|scope| matches!(scope, Scope::Read | Scope::ReadPrefix(_)))
+            }
             Self::Run(workflow) => {
                 let names_it = |scope: &_| matches!(scope, Scope::Run(name) if name == workflow);
                 has(Scope::RunAny) || scopes.iter().any(names_it)
@@ -117,6 +135,9 @@ impl fmt::Display for Need<'_> {
             Self::Token => write!(formatter, "any scope"),
             Self::Monitor => write!(formatter, "the scope monitor"),
             Self::Read | Self::Outcome => write!(formatter, "the scope read"),
+            Self::ReadWithin("") => write!(formatter, "the scope read, or ask for its own prefix"),
+            Self::ReadWithin(key) => write!(formatter, "the scope read, or read:{key:.128}"),
+            Self::ReadSome => write!(formatter, "the scope read, or read:PREFIX"),
             Self::Run(workflow) => write!(formatter, "the scope run:{workflow:.128}"),
             Self::Consume(topic) => write!(formatter, "the scope consume:{topic:.128}"),
             Self::Cancel | Self::DryRun => write!(formatter, "the scopes run and read"),
@@ -139,6 +160,12 @@ impl Scope {
                     self.to_string()
                 ))
             }
+            Self::ReadPrefix(prefix) if prefix.contains(['*', '?']) || prefix.trim() != prefix => {
+                Err(format!(
+                    "{:?} is not a scope; give just what the keys begin with, as in read:wallet:",
+                    self.to_string()
+                ))
+            }
             _ => Ok(()),
         }
     }
@@ -151,6 +178,9 @@ impl FromStr for Scope {
         if let Some(topic) = text.strip_prefix("consume:").filter(|topic| is_topic(topic)) {
             return Ok(Self::Consume(topic.to_owned()));
         }
+        if let Some(prefix) = text.strip_prefix("read:").filter(|prefix| !prefix.is_empty()) {
+            return Ok(Self::ReadPrefix(prefix.to_owned()));
+        }
         Ok(match (text, text.strip_prefix("run:")) {
             ("monitor", _) => Self::Monitor,
             ("read", _) => Self::Read,
@@ -162,7 +192,7 @@ impl FromStr for Scope {
             (_, Some(workflow)) if !workflow.is_empty() => Self::Run(workflow.to_owned()),
             _ => {
                 return Err(
-                    "a scope is monitor, read, run:WORKFLOW, run, consume:TOPIC, consume, deploy, backup or admin, \
+                    "a scope is monitor, read, read:PREFIX, run:WORKFLOW, run, consume:TOPIC, consume, deploy, backup or admin, \
                      with the exact name of a workflow or a topic",
                 );
             }
@@ -185,19 +215,61 @@ impl From<Scope> for String {
 }
 
 /// What may be shown of a token, and all that is needed to ask for one.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+///
+/// The previous release refuses a field that it does not know, so it never takes a token that ends
+/// for one that does not. This has no layout in postcard, except within a [`TokenList`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TokenSpec {
     /// For people, and to revoke it by.
     pub name: String,
     /// What it allows.
     pub scopes: Vec<Scope>,
+    /// Its end, if it has one.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub expires_unix_ms: Option<u64>,
+    /// Whether the audit log has each of its reads and runs too.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub audit_reads: bool,
+    /// The caller that made it, or the issuer that vouched for it. The cluster fills this in.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub maker: Option<String>,
+    /// The names of the [`Issuer`]s that gave it, if a JWT was exchanged for it.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub issuers: Vec<String>,
+}
+
+impl TokenSpec {
+    /// One that never ends.
+    pub fn new(name: impl Into<String>, scopes: Vec<Scope>) -> Self {
+        Self { name: name.into(), scopes, ..Self::default() }
+    }
+
+    /// Whether a JWT was exchanged for it. Such tokens may share a name, and are never restored.
+    pub fn is_exchanged(&self) -> bool {
+        !self.issuers.is_empty()
+    }
+
+    /// Whether its end has come by `now_unix_ms`.
+    pub fn has_expired(&self, now_unix_ms: u64) -> bool {
+        self.expires_unix_ms.is_some_and(|end_ms| end_ms <= now_unix_ms)
+    }
+
+    /// The first version that can store it.
+    pub fn version(&self) -> ClusterVersion {
+        let has_prefix = self.scopes.iter().any(|scope| matches!(scope, Scope::ReadPrefix(_)));
+        if has_prefix || *self != Self::new(&*self.name, self.scopes.clone()) {
+            ClusterVersion::CREDENTIALS
+        } else {
+            ClusterVersion::default()
+        }
+    }
 }
 
 /// The SHA-256 of a token, which is all that the cluster keeps of it.
 pub type TokenHash = [u8; 32];
 
-/// Every token that is good, as the meta shard keeps them.
+/// Every token that is good, as the meta shard keeps them, and the settings that change with them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct TokenList {
@@ -205,11 +277,22 @@ pub struct TokenList {
     pub revision: u64,
     /// The oldest first.
     pub tokens: Vec<(TokenHash, TokenSpec)>,
+    /// Whose JWTs can be exchanged for tokens, the oldest first.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub issuers: Vec<Issuer>,
+    /// Whether the [audit log](crate::audit) is on.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_audited: bool,
 }
 
 crate::self_describing!(TokenList);
 
 impl TokenList {
+    /// One with only tokens.
+    pub fn new(revision: u64, tokens: Vec<(TokenHash, TokenSpec)>) -> Self {
+        Self { revision, tokens, ..Self::default() }
+    }
+
     /// Whether the token with this hash is good.
     pub fn has(&self, hash: &TokenHash) -> bool {
         self.tokens.iter().any(|(other, _)| other == hash)
@@ -262,7 +345,7 @@ impl Bearer {
 
 /// For a token that is on no list.
 pub fn wrong_or_revoked() -> Problem {
-    let message = "the token is wrong or revoked; see `leaseflow tokens --help`";
+    let message = "the token is wrong, revoked or expired; see `leaseflow tokens --help`";
     Problem::new(Code::Unauthenticated, message)
 }
 

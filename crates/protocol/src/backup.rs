@@ -10,8 +10,9 @@ use std::io::{self, ErrorKind, Read};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::access::{TokenHash, TokenSpec};
+use crate::access::{Scope, TokenHash, TokenList, TokenSpec};
 use crate::limits::{DEPLOYMENT_BYTES_MAX, IMPORT_BYTES_MAX};
+use crate::version::ClusterVersion;
 use crate::{IdWindow, Value};
 
 /// The first line. Its number rises with any change to a kind of section or to an id's value.
@@ -35,8 +36,20 @@ pub enum Section {
     Queues(Vec<(String, Value)>),
     /// As many pages of sorted collections. Their roots are among the keys.
     Pages(Vec<(String, Value)>),
-    /// The access tokens, if there are any.
-    Tokens(Vec<(TokenHash, TokenSpec)>),
+    /// The access tokens' names and scopes, if there are any, and they have nothing else.
+    Tokens(Vec<(TokenHash, String, Vec<Scope>)>),
+    /// Otherwise, the access tokens.
+    TokenList(TokenList),
+}
+
+impl Section {
+    /// In a form that the previous release can read, if it could store them.
+    pub fn of_tokens(tokens: Vec<(TokenHash, TokenSpec)>) -> Self {
+        if tokens.iter().any(|(_, spec)| spec.version() >= ClusterVersion::CREDENTIALS) {
+            return Self::TokenList(TokenList::new(0, tokens));
+        }
+        Self::Tokens(tokens.into_iter().map(|(hash, it)| (hash, it.name, it.scopes)).collect())
+    }
 }
 
 /// What a backup has besides keys and ids.

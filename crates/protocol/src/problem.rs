@@ -41,7 +41,7 @@ pub enum Code {
     Timeout,
     /// The id was first sent before the id window. Whether it once took effect is no longer known.
     IdExpired,
-    /// The token is missing, wrong or revoked.
+    /// The token is missing, wrong, revoked or expired.
     Unauthenticated,
     /// The caller may not do this.
     Forbidden,

@@ -22,6 +22,7 @@
 //! | `http`, `succession` | The port for clients and operators, and recovering earlier incarnations |
 //! | `raising` | Bringing an older cluster to a version that this release serves |
 //! | `archive`, `last_cut`, `loader`, `standby` | Cuts, bases and the change feed, restores and promotions |
+//! | `audit`, `sign_on` | The audit log, and exchanging issuers' JWTs for tokens |
 //! | `driver`, `reads` | The engine's event loop, and reads that go past it to the store |
 //! | `admin` | Deployments, settings, upgrades and the overview |
 //! | `peers` | Connections between workers |
@@ -33,6 +34,7 @@
 
 mod admin;
 mod archive;
+mod audit;
 mod clients;
 mod clock;
 mod config;
@@ -46,6 +48,7 @@ mod raising;
 mod reads;
 mod shared_chore;
 mod shell;
+mod sign_on;
 mod sockets;
 mod standby;
 mod stats;

@@ -19,6 +19,7 @@ use tokio::sync::{Notify, mpsc, oneshot, watch};
 
 use crate::archive::holding::Holder;
 use crate::clients::budget::Budget;
+use crate::clients::denials::Denials;
 use crate::clients::limits::{ConcurrencyLimits, MemoryBudget};
 use crate::clients::preparing::LargeRequests;
 use crate::clients::refusals::Refusals;
@@ -41,6 +42,8 @@ pub(crate) struct Shell {
     pub(crate) store: Arc<dyn Store>,
     /// Only a secured worker has one.
     pub(crate) keyring: Option<Arc<Keyring>>,
+    /// For the audit log.
+    pub(crate) denials: Denials,
     pub(crate) tasks: Tasks,
     pub(crate) offload: Arc<Offload>,
     pub(crate) sandboxes: Arc<Sandboxes>,
@@ -91,6 +94,11 @@ impl Shell {
             report.hot_keys.clear();
         }
         report
+    }
+
+    /// Whether the audit log is on. An open worker knows no callers, and so has none.
+    pub(crate) fn is_audited(&self) -> bool {
+        self.keyring.as_ref().is_some_and(|keyring| keyring.is_audited())
     }
 
     /// Whether this worker knows of its standby's promotion.

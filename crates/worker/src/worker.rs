@@ -224,6 +224,7 @@ fn start_shell(
         looks: former.map(|it| it.looks.clone()).unwrap_or_default(),
         queue_news: Default::default(),
         keyring: keyring.map(Arc::new),
+        denials: Default::default(),
         config,
         store: gate.clone(),
         tasks,

@@ -25,6 +25,7 @@ from ._feed import Feed
 from ._frames import Body, Operation
 from ._http import Request, target
 from ._json import to_json
+from ._token_file import TokenFile
 from ._trust import Trust
 from ._worker import Address, Worker
 from ._workers import PASSING_CODES, Workers
@@ -70,13 +71,17 @@ class AsyncClient:
         urls: Urls = None,
         *,
         token: str | None = None,
+        token_file: File = None,
         ca_file: File = None,
         timeout_s: float = TIMEOUT_S_DEFAULT,
         batching: bool = True,
     ) -> None:
         if urls is None:
             urls = os.environ.get("LEASEFLOW_URL") or URL_DEFAULT
-        token = token or os.environ.get("LEASEFLOW_TOKEN")
+        if not token and not token_file:
+            token, token_file = map(os.environ.get, ["LEASEFLOW_TOKEN", "LEASEFLOW_TOKEN_FILE"])
+        if token and token_file:
+            raise ValueError("give a token or a token file, and not both")
         # HTTP's own complaint would print the token.
         if token and not VISIBLE_ASCII.fullmatch(token):
             raise ValueError("a token is made of visible ASCII characters, with no line break")
@@ -88,7 +93,8 @@ class AsyncClient:
         if any(address.scheme == "https" for address in addresses):
             ca_file = ca_file or os.environ.get("LEASEFLOW_CA") or None
             tls = Trust(ca_file)
-        self._settings = [(address, token, tls, batching) for address in addresses]
+        credential = TokenFile(token_file) if token_file else token
+        self._settings = [(address, credential, tls, batching) for address in addresses]
         self._workers: Workers
         self._loop: asyncio.AbstractEventLoop | None = None
         self._timeout_s = timeout_s

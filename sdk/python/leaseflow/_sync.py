@@ -29,6 +29,9 @@ class Client:
     `urls`, `token` and `ca_file` default to LEASEFLOW_URL, LEASEFLOW_TOKEN and
     LEASEFLOW_CA. `timeout_s` bounds each call, retries included. Without `batching`, each
     call is one plain HTTP request.
+
+    `token_file`, or LEASEFLOW_TOKEN_FILE, takes the place of `token`. It has a token, or an
+    issuer's JWT to exchange for one, and is read again when it changes.
     """
 
     def __init__(
@@ -36,12 +39,18 @@ class Client:
         urls: Urls = None,
         *,
         token: str | None = None,
+        token_file: File = None,
         ca_file: File = None,
         timeout_s: float = TIMEOUT_S_DEFAULT,
         batching: bool = True,
     ) -> None:
         self._client = AsyncClient(
-            urls, token=token, ca_file=ca_file, timeout_s=timeout_s, batching=batching
+            urls,
+            token=token,
+            token_file=token_file,
+            ca_file=ca_file,
+            timeout_s=timeout_s,
+            batching=batching,
         )
 
     def run(

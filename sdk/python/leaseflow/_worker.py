@@ -8,6 +8,7 @@ chosen before any of it is sent, so an attempt is never more than one copy.
 """
 
 import asyncio
+import json
 import math
 import ssl
 from time import monotonic
@@ -18,10 +19,13 @@ from ._answers import AddressError
 from ._connection import Connection
 from ._frames import UPGRADE, Body, Operation, fits_frame
 from ._http import IDLE_TIMEOUT_S, Link, Request, to_http
+from ._token_file import TokenFile
 from ._trust import Trust
 
 GREETING_TIMEOUT_S = 2.0
 UPGRADE_PAUSE_S = 1.0
+# Longer than a worker waits for an issuer.
+EXCHANGE_TIMEOUT_S = 8.0
 # A worker is asked to give up at this share of our patience, so that we hear why.
 WORKER_SHARE = 0.9
 IDLE_LINKS_MAX = 256
@@ -54,7 +58,7 @@ class Address(NamedTuple):
 
 class Worker:
     def __init__(
-        self, address: Address, token: str | None, tls: Trust | None, batching: bool
+        self, address: Address, token: str | TokenFile | None, tls: Trust | None, batching: bool
     ) -> None:
         self.url = f"{address.scheme}://{address.authority}{address.root}"
         self.has_answered = False
@@ -62,7 +66,9 @@ class Worker:
         self._tls = tls if address.scheme == "https" else None
         self._headers = {"host": address.authority}
         # Only a secured worker takes a token, so one sent in the clear could only be stolen.
-        self._headers |= {"authorization": f"Bearer {token}"} if token and self._tls else {}
+        self._credential = token if self._tls else None
+        # The one that opened the connection.
+        self._connection_token: str | None = None
         self._idle: list[Link] = []
         self._connection: Connection | None = None
         self._greeting: asyncio.Task[Body] | None = None
@@ -76,6 +82,46 @@ class Worker:
         """Gives the answer's body, or one that stands for there being none."""
         if not self.has_answered and (failure := await self._greet(deadline - monotonic())):
             return failure
+        if isinstance(self._credential, TokenFile):
+            return await self._attempt_with(self._credential, request, patience_s, deadline)
+        return await self._attempt(request, patience_s, deadline)
+
+    async def _attempt_with(
+        self, file: TokenFile, request: Operation | Request, patience_s: float, deadline: float
+    ) -> Body:
+        """A call whose token is refused, and has been replaced by then, is one to try again."""
+
+        async def failure_of(exchanging: "asyncio.Task[None] | None") -> Body:
+            if exchanging:
+                await asyncio.wait([exchanging], timeout=min(patience_s, deadline - monotonic()))
+                if not exchanging.done():
+                    return {"code": "timeout", "message": "the JWT was not exchanged in time"}
+            return file.failure
+
+        exchanging = file.renew(self._exchange_jwt, was_refused=False)
+        failure = {} if file.token else await failure_of(exchanging)
+        if not (token := file.token):
+            return {"status": "refused", "code": "unavailable", "message": "no token"} | failure
+        body = await self._attempt(request, patience_s, deadline)
+        if body.get("code") != "unauthenticated" or body.get("status") == "aborted":
+            return body
+        if file.token == token:
+            failure = await failure_of(file.renew(self._exchange_jwt, was_refused=True))
+        return body | (failure if file.token == token else {"code": "unavailable"})
+
+    async def _exchange_jwt(self, jwt: str) -> Body:
+        body = json.dumps({"jwt": jwt}).encode()
+        request = Request("POST", "/v1/tokens/exchange", {}, body, reads="token")
+        return await self._exchange(request, monotonic() + EXCHANGE_TIMEOUT_S)
+
+    @property
+    def _token(self) -> str | None:
+        credential = self._credential
+        return credential.token if isinstance(credential, TokenFile) else credential
+
+    async def _attempt(
+        self, request: Operation | Request, patience_s: float, deadline: float
+    ) -> Body:
         latest, deadline = deadline, min(deadline, monotonic() + patience_s)
         if isinstance(request, Request):
             return await self._exchange(request, deadline, latest)
@@ -84,7 +130,7 @@ class Worker:
         if not self.is_connected() and self._upgrading and self._retry_at is None:
             # A proxy may leave an upgrade hanging, so half of the time is kept for plain HTTP.
             await asyncio.wait([self._upgrading], timeout=(deadline - monotonic()) / 2)
-        if not (self._connection and self._connection.is_open):
+        if not (self._connection and self.is_open):
             return await self._exchange(to_http(request), deadline)
         timeout_s = deadline - monotonic()
         try:
@@ -94,6 +140,9 @@ class Worker:
 
     @property
     def is_open(self) -> bool:
+        # A connection keeps the token that opened it, so a new token needs a new one.
+        if self._connection and self._connection_token != self._token:
+            self._connection.close("its token was replaced")
         return self._connection is not None and self._connection.is_open
 
     def is_connected(self) -> bool:
@@ -135,8 +184,10 @@ class Worker:
         request = Request("GET", "/v1/batch", {"connection": "upgrade", "upgrade": UPGRADE})
         try:
             link = await self._take_link(deadline)
+            token = self._token
             if not await self._send(link, request, deadline):
                 self._connection, link = Connection(link.transport), None
+                self._connection_token = token
                 self.has_answered, self._retry_at = True, None
                 return
         except OSError:
@@ -198,6 +249,8 @@ class Worker:
         told = {"leaseflow-timeout-ms": str(_told_ms(timeout_s)), "leaseflow-target": request.path}
         if len(request.path) <= REPEATED_PATH_BYTES_MAX:
             told["accept"] = request.headers.get("accept", "*/*") + f'; target="{request.path}"'
+        if token := self._token:
+            told["authorization"] = f"Bearer {token}"
         path, headers = self._address.root + request.path, self._headers | request.headers | told
         return await link.exchange(request._replace(path=path, headers=headers), timeout_s, latest)
 

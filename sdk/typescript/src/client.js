@@ -13,6 +13,7 @@ const { readEvents } = require("./events.js");
 const { readFeed } = require("./feed.js");
 const { toJson } = require("./json.js");
 const { outlast } = require("./outlast.js");
+const { TokenFile } = require("./token-file.js");
 const { Worker, target } = require("./worker.js");
 const { Workers } = require("./workers.js");
 
@@ -42,21 +43,24 @@ class Client {
     }
     const fault = faultInOptions(
       options,
-      ["urls", "token", "caFile", "timeoutMs", "batching"],
+      ["urls", "token", "tokenFile", "caFile", "timeoutMs", "batching"],
       surplus,
     );
     if (fault) throw new TypeError(fault);
     const {
       urls = process.env.LEASEFLOW_URL || URL_DEFAULT,
-      token = process.env.LEASEFLOW_TOKEN,
+      token = options.tokenFile ? undefined : process.env.LEASEFLOW_TOKEN,
+      tokenFile: path = options.token ? undefined : process.env.LEASEFLOW_TOKEN_FILE,
       caFile = process.env.LEASEFLOW_CA,
       timeoutMs = TIMEOUT_MS_DEFAULT,
       batching = true,
     } = options;
     const list = typeof urls === "string" ? urls.split(",") : urls;
     if (list.length === 0) throw new AddressError("bad_address", "no worker's URL was given");
+    if (token && path) throw new TypeError("give a token or a token file, and not both");
+    const tokenFile = path ? new TokenFile(path) : undefined;
     this.#workers = new Workers(
-      list.map((url) => new Worker(url.trim(), { token, caFile, batching })),
+      list.map((url) => new Worker(url.trim(), { token, tokenFile, caFile, batching })),
     );
     this.#timeoutMs = timeoutMs;
   }

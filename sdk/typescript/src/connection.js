@@ -35,9 +35,9 @@ class Connection {
     this.#url = url;
     socket.on("data", (chunk) => this.#read(chunk));
     socket.on("timeout", () => this.#waiting.size === 0 && socket.destroy());
-    socket.on("error", (error) => this.#close(error.message));
-    socket.on("end", () => this.#close("it closed the connection"));
-    socket.on("close", () => this.#close("it closed the connection"));
+    socket.on("error", (error) => this.close(error.message));
+    socket.on("end", () => this.close("it closed the connection"));
+    socket.on("close", () => this.close("it closed the connection"));
   }
 
   get isOpen() {
@@ -75,20 +75,17 @@ class Connection {
     try {
       this.#decoder.read(chunk, (number, reply) => this.#end(number, reply));
     } catch (error) {
-      this.#close(/** @type {Error} */ (error).message);
+      this.close(/** @type {Error} */ (error).message);
     }
   }
 
   #expire = (/** @type {number} */ number) => {
     this.#end(number, silence("unknown", this.#url));
-    this.#watchdog ??= setTimeout(
-      () => this.#close("it stopped answering"),
-      SILENCE_MAX_MS,
-    ).unref();
+    this.#watchdog ??= setTimeout(() => this.close("it stopped answering"), SILENCE_MAX_MS).unref();
   };
 
   /** @param {string} reason */
-  #close(reason) {
+  close(reason) {
     this.#socket.destroy();
     const lost = silence("unknown", this.#url, reason);
     for (const number of this.#waiting.keys()) this.#end(number, lost);

@@ -20,6 +20,8 @@ const { anchored, checkUnlessRevoked, readPem } = require("./revoked.js");
 const IDLE_TIMEOUT_MS = 60_000;
 const GREETING_TIMEOUT_MS = 2000;
 const UPGRADE_PAUSE_MS = 1000;
+/** Longer than a worker waits for an issuer. */
+const EXCHANGE_TIMEOUT_MS = 8000;
 /** A worker is asked to give up at this share of our patience, so that we hear why. */
 const WORKER_SHARE = 0.9;
 /** How a worker's message ends if what is read is absent. Many other APIs have the same code. */
@@ -38,7 +40,7 @@ const REPEATED_PATH_BYTES_MAX = 4096;
 const NOT_A_WORKER = "it is not a Leaseflow worker";
 
 /**
- * What it `reads`, if anything, is "value", "keys", "events", "changes", "digest" or "outcome".
+ * What it `reads`, if anything, is "value", "keys", "events", "changes", "digest", "token" or "outcome".
  * @typedef {{ method: string, path: string, headers?: Record<string, string>, body?: string, signal?: AbortSignal, reads?: string }} Request
  */
 
@@ -52,6 +54,9 @@ class Worker {
   #agent;
   #caFile;
   #headers;
+  #tokenFile;
+  /** The one from the token file that opened the connection. @type {string | undefined} */
+  #connectionToken;
   /** @type {Promise<Reply> | undefined} */
   #greeting;
   /** @type {Connection | undefined} */
@@ -61,8 +66,11 @@ class Worker {
   /** Set while the last upgrade has failed: when to try another. */
   #retryAt;
 
-  /** @param {string} url @param {{ token?: string, caFile?: string, batching: boolean }} options */
-  constructor(url, { token, caFile, batching }) {
+  /**
+   * @param {string} url
+   * @param {{ token?: string, tokenFile?: import("./token-file.js").TokenFile, caFile?: string, batching: boolean }} options
+   */
+  constructor(url, { token, tokenFile, caFile, batching }) {
     if (!/^https?:\/\//.test(url) || !URL.canParse(url)) {
       const message = `"${url}" is not a worker's URL, such as http://127.0.0.1:7400`;
       throw new AddressError("bad_address", message);
@@ -82,6 +90,7 @@ class Worker {
     });
     // Only a secured worker takes a token, so one sent in the clear could only be stolen.
     this.#headers = token && this.#transport === https ? { authorization: `Bearer ${token}` } : {};
+    this.#tokenFile = this.#transport === https ? tokenFile : undefined;
     // Node's own complaint would come with each attempt, and look like a lost answer.
     if (token) http.validateHeaderValue("authorization", token);
   }
@@ -96,6 +105,41 @@ class Worker {
       const greeting = this.#greet(msUntil(deadline));
       return greeting.then((failure) => failure ?? this.attempt(request, patienceMs, deadline));
     }
+    if (this.#tokenFile) return this.#attemptWith(this.#tokenFile, request, patienceMs, deadline);
+    return this.#send(request, patienceMs, deadline);
+  }
+
+  /**
+   * A call whose token is refused, and has been replaced by then, counts as one to try again.
+   * @param {import("./token-file.js").TokenFile} file @param {Request | Operation} request
+   * @param {number} patienceMs @param {number} deadline @returns {Promise<Reply>}
+   */
+  async #attemptWith(file, request, patienceMs, deadline) {
+    const late = { code: "timeout", message: "the JWT was not exchanged in time" };
+    /** Gives the failure, if there is one. @param {Promise<void> | undefined} exchanging */
+    const wait = async (exchanging) => {
+      const ended = exchanging?.then(() => true);
+      const timeoutMs = Math.min(patienceMs, msUntil(deadline));
+      return !ended || (await within(timeoutMs, ended)) ? file.failure : late;
+    };
+    const exchanging = file.renew(this.#exchangeJwt, false);
+    const failure = file.token ? undefined : await wait(exchanging);
+    const { token } = file;
+    if (!token) return { body: { status: "refused", ...failure } };
+    const reply = await this.#send(request, patienceMs, deadline);
+    if (reply.body.code !== "unauthenticated" || reply.body.status === "aborted") return reply;
+    const why = file.token === token ? await wait(file.renew(this.#exchangeJwt, true)) : undefined;
+    return { body: { ...reply.body, ...(file.token === token ? why : { code: "unavailable" }) } };
+  }
+
+  #exchangeJwt = (/** @type {string} */ jwt) => {
+    const [path, body] = ["/v1/tokens/exchange", JSON.stringify({ jwt })];
+    const request = { method: "POST", path, body, reads: "token" };
+    return this.#exchange(request, EXCHANGE_TIMEOUT_MS, { isShared: true });
+  };
+
+  /** @param {Request | Operation} request @param {number} patienceMs @param {number} deadline */
+  #send(request, patienceMs, deadline) {
     const timeoutMs = Math.min(patienceMs, msUntil(deadline));
     if ("path" in request) return this.#exchange(request, timeoutMs, { deadline });
     if (!fitsFrame(request)) return this.#exchange(toHttp(request), timeoutMs);
@@ -109,10 +153,11 @@ class Worker {
 
   /** Whether a batched connection is open. If not, this starts to make one. */
   isConnected() {
-    if (this.#connection?.isOpen) return true;
+    if (this.#openConnection()) return true;
     if (!this.#upgrading && performance.now() >= (this.#retryAt ?? 0)) {
+      const token = this.#tokenFile?.token;
       this.#upgrading = this.#upgrade().then((connection) => {
-        [this.#connection, this.#upgrading] = [connection, undefined];
+        [this.#connection, this.#connectionToken, this.#upgrading] = [connection, token, undefined];
         this.#retryAt = connection ? undefined : performance.now() + UPGRADE_PAUSE_MS;
         if (connection) this.hasAnswered = true;
       });
@@ -120,10 +165,18 @@ class Worker {
     return false;
   }
 
+  /** A connection keeps the token that opened it, so a new token needs a new one. */
+  #openConnection() {
+    if (!this.#connection?.isOpen) return undefined;
+    if (this.#connectionToken === this.#tokenFile?.token) return this.#connection;
+    this.#connection.close("its token was replaced");
+  }
+
   /** @param {Operation} operation @param {number} timeoutMs */
   #perform(operation, timeoutMs) {
-    if (!this.#connection?.isOpen) return this.#exchange(toHttp(operation), timeoutMs);
-    return this.#connection.call(operation, timeoutMs, Math.ceil(timeoutMs * WORKER_SHARE));
+    const connection = this.#openConnection();
+    if (!connection) return this.#exchange(toHttp(operation), timeoutMs);
+    return connection.call(operation, timeoutMs, Math.ceil(timeoutMs * WORKER_SHARE));
   }
 
   /**
@@ -228,10 +281,12 @@ class Worker {
   #open({ method, path, headers }, isShared, signal) {
     const repeated = path.length <= REPEATED_PATH_BYTES_MAX ? `; target="${path}"` : "";
     const accept = (headers?.accept ?? "*/*") + repeated;
+    const token = this.#tokenFile?.token;
+    const credentials = token ? { authorization: `Bearer ${token}` } : this.#headers;
     const request = this.#transport.request(this.#url, {
       method,
       path: this.#url.pathname.replace(/\/$/, "") + path,
-      headers: { ...this.#headers, ...headers, accept, "leaseflow-target": path },
+      headers: { ...credentials, ...headers, accept, "leaseflow-target": path },
       agent: this.#agent,
       signal,
     });

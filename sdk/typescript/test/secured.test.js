@@ -2,12 +2,13 @@
 
 import assert from "node:assert/strict";
 import { X509Certificate } from "node:crypto";
-import { appendFile, copyFile, cp, readdir, readFile, writeFile } from "node:fs/promises";
+import { appendFile, copyFile, cp, readdir, readFile, rename, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import test, { after } from "node:test";
 import { rootCertificates } from "node:tls";
 import { AddressError, Client } from "leaseflow/client";
-import { PATIENCE_MS, startCluster } from "./cluster.js";
+import { eventually, PATIENCE_MS, startCluster } from "./cluster.js";
+import { startIssuer } from "./issuer.js";
 
 const cluster = await startCluster({ isSecured: true });
 after(cluster.stop);
@@ -45,6 +46,48 @@ test("revoking a token reaches a connection that is open", { timeout: PATIENCE_M
   };
   await assert.rejects(reading, refused("unauthenticated"));
 });
+
+for (const batching of [true, false]) {
+  const title = `a token file is replaced under load, and no call fails (batching: ${batching})`;
+  test(title, { timeout: 3 * PATIENCE_MS }, async (t) => {
+    const [name, issuer] = [`file-${batching}`, await startIssuer()];
+    t.after(issuer.stop);
+    const tokenFile = join(cluster.dir, name);
+    const replace = async (/** @type {string} */ text) => {
+      await writeFile(`${tokenFile}.next`, text);
+      await rename(`${tokenFile}.next`, tokenFile);
+    };
+    const client = connect({ tokenFile, batching });
+    await assert.rejects(client.get("a"), { code: "unauthenticated", message: /token file/ });
+    await cluster.operate("issuers", "add", name, ...issuer.flags("app"), "--scopes=run");
+    await replace(issuer.sign("stranger"));
+    await assert.rejects(client.get("a"), { code: "forbidden", message: /match no issuer/ });
+
+    await replace(await cluster.operate("tokens", "create", name, "--scopes=run"));
+    let [done, isOver] = [0, false];
+    const keepPaying = async () => {
+      for (; !isOver; done++) await client.run("increment", { keys: [name] });
+    };
+    const someMore = (goal = done + 50) => eventually(async () => isOver || done >= goal);
+    const change = async () => {
+      await someMore();
+      await replace(issuer.sign("app"));
+      await cluster.operate("tokens", "revoke", name);
+      await someMore();
+      // Its JWT is still good, so it gets another token.
+      await cluster.operate("tokens", "revoke", `${name}/app`);
+      await someMore();
+    };
+    const paying = Array.from({ length: 8 }, keepPaying);
+    await Promise.race([change(), ...paying]).finally(() => (isOver = true));
+    await Promise.all(paying);
+
+    // The earlier token is still good, so only the change itself can tell the client.
+    await replace(await cluster.operate("tokens", "create", name, "--scopes", `read:${name}`));
+    assert.equal(await eventually(() => client.get(name).catch(() => undefined)), done);
+    assert.throws(() => connect({ tokenFile, token: "x" }), /not both/);
+  });
+}
 
 test("a client comes to trust an authority that is put in its file", async () => {
   const own = join(cluster.dir, "own.pem");

@@ -146,9 +146,9 @@ pub async fn deployments_are_listed_newest_first(store: &dyn Store) {
 
 /// The list of tokens is replaced only over the revision that the change was made from.
 pub async fn a_late_change_does_not_bring_a_revoked_token_back(store: &dyn Store) {
-    let spec = TokenSpec { name: "app".into(), scopes: vec![Scope::Run("pay".into())] };
-    let with = |revision| TokenList { revision, tokens: vec![([7; 32], spec.clone())] };
-    let without = |revision| TokenList { revision, tokens: Vec::new() };
+    let spec = TokenSpec::new("app", vec![Scope::Run("pay".into())]);
+    let with = |revision| TokenList::new(revision, vec![([7; 32], spec.clone())]);
+    let without = |revision| TokenList::new(revision, Vec::new());
     let replace = |list| ask(store, MetaRequest::ReplaceTokens(list));
     assert_eq!(replace(with(0)).await, Reply::Tokens(with(1)));
     assert_eq!(replace(without(1)).await, Reply::Tokens(without(2)));
@@ -160,18 +160,18 @@ pub async fn a_late_change_does_not_bring_a_revoked_token_back(store: &dyn Store
 
 /// Its worker may have sent it before the revocation, or have been suspended through that.
 pub async fn a_revoked_token_changes_neither_the_code_nor_the_id_window(store: &dyn Store) {
-    let (by, spec) = (Some([7; 32]), TokenSpec { name: "ci".into(), scopes: vec![Scope::Admin] });
+    let (by, spec) = (Some([7; 32]), TokenSpec::new("ci", vec![Scope::Admin]));
     let deploy = |nonce| {
         let (code, note) = ("code".into(), Note::default());
         ask(store, MetaRequest::Deploy { code, nonce, note, replaces: None, by })
     };
     let tenure = begin(store, "a", 1, LONG_LEASE_MS).await;
-    let list = TokenList { revision: 0, tokens: vec![([7; 32], spec)] };
+    let list = TokenList::new(0, vec![([7; 32], spec)]);
     ask(store, MetaRequest::ReplaceTokens(list)).await;
     assert_eq!(deploy(1).await, Reply::Deployed(DeploymentId(1)));
 
     let before = view(store).await.revision;
-    ask(store, MetaRequest::ReplaceTokens(TokenList { revision: 1, tokens: Vec::new() })).await;
+    ask(store, MetaRequest::ReplaceTokens(TokenList::new(1, Vec::new()))).await;
     let revoked = view(store).await;
     assert!(revoked.revision > before && revoked.tokens_revision == 2);
     assert_eq!(ask(store, MetaRequest::Heard(revoked.revision)).await, Reply::Behind(vec![tenure]));

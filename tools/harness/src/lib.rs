@@ -1,5 +1,6 @@
 //! What the tests, the benchmarks and the fault check need around a [local cluster](leaseflow_cluster),
-//! and a user does not: ports that no other run will take, and a failover tool for PostgreSQL.
+//! and a user does not: ports that no other run will take, a failover tool for PostgreSQL, and
+//! an issuer of JWTs.
 //!
 //! ```no_run
 //! # use leaseflow_cluster::{Cluster, Spec};
@@ -16,7 +17,9 @@
 //! ```
 
 mod failover;
+mod issuer;
 mod ports;
 
 pub use failover::Shard;
+pub use issuer::MockIssuer;
 pub use ports::Ports;

@@ -36,6 +36,11 @@ PARTS = {
     "faults:endure": module("faults", "--endure"),
     "faults:long-pauses": module("faults", "--kinds pause_one,pause_leader_and_worker --hold 40"),
     "faults:disks": module("faults", "--kinds disk"),
+    # With no upgrade among its faults, so that issuers and the audit log are in use throughout.
+    "faults:credentials": program(
+        "verify --tls --seconds 120 --faults kill-worker pause-worker isolate-worker"
+        " kill-store-leader restart-all"
+    ),
     "faults:witnesses": module("faults", "--kinds marker --tls"),
     "faults:reshaping": module("faults", "--kinds reshape,process,network"),
     "faults:shortages": module("faults", "--kinds shortage"),

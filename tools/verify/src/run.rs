@@ -21,7 +21,9 @@ use crate::copies::Copies;
 use crate::deploy::Deployer;
 use crate::faults::{Fault, Nemesis, Testbed};
 use crate::history::{Event, Recorder};
-use crate::load::{Bulk, Deadlines, Follower, Guests, Load, Posts, Watchers};
+use crate::load::{
+    Bulk, Deadlines, Follower, Guests, Load, Posts, Visitors, Watchers, keep_rotating,
+};
 use crate::workload::Mix;
 use crate::{Args, Report, features};
 
@@ -164,6 +166,7 @@ async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Resu
     let watchers = Watchers::new(&urls, credentials)?;
     let watching = watchers.start(recorder);
     let guests = Guests::new(&urls, own.as_ref(), recorder).await?;
+    let visitors = Visitors::new(&urls, own.as_ref(), recorder).await?;
     let mut follower = Follower::new(args, &urls, credentials, dir, load).await?;
     let mut copies = Copies::start(args, testbed.as_ref(), dir, recorder, seed).await?;
 
@@ -181,6 +184,8 @@ async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Resu
         never = features::scrape(testbed.as_ref(), recorder) => never,
         never = posts.generate() => never,
         never = guests.generate() => never,
+        never = visitors.generate() => never,
+        never = keep_rotating(&urls, own.as_ref(), recorder) => never,
         never = follower.follow(recorder) => never,
     };
     if !recorder.note(harmed).await {
@@ -202,6 +207,7 @@ async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Resu
         recorder.note(bulk.read_everything().await).await;
         recorder.note(posts.drain().await).await;
         recorder.note(guests.check_counts().await).await;
+        recorder.note(visitors.check_audit_log().await).await;
         recorder.note(follower.compare().await).await;
         follower.record_copy(load, [&mix, &sorted]).await;
         if let Some(copies) = copies {

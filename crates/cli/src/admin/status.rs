@@ -80,6 +80,14 @@ enum Answer {
 }
 
 pub(crate) async fn run(Args { json, check, remote }: Args) -> Result<()> {
+    if remote.credentials.token_file.is_some() {
+        // This takes a token from the file. A store node is no worker, so an error may mean nothing.
+        if let Err(error) = remote.connect().await
+            && let Some(leaseflow_client::Error::Refused(_)) = error.downcast_ref()
+        {
+            return Err(error);
+        }
+    }
     let ask = async |url| get(&remote, url, "status").await.map(|answer| (url, answer));
     let ((url, answer), _) =
         select_ok(remote.urls.iter().map(|url| ask(url).boxed_local())).await?;

@@ -1,12 +1,14 @@
 //! `leaseflow tokens`: who may do what on a secured cluster.
 
 use std::io::Write;
+use std::time::Duration;
 
 use anyhow::Result;
-use leaseflow_client::{Scope, TokenSpec};
+use leaseflow_client::{Scope, TokenSpec, unix_ms};
 
 use crate::output;
 use crate::remote::Remote;
+use crate::terminal::{printable, time};
 
 #[derive(Debug, clap::Subcommand)]
 pub(crate) enum Command {
@@ -14,14 +16,20 @@ pub(crate) enum Command {
     Create {
         /// For people, and to revoke it by.
         name: String,
-        /// What it allows, separated by commas: monitor, read, run:WORKFLOW, run, consume:TOPIC,
-        /// consume, deploy, backup, admin.
+        /// What it allows, separated by commas: monitor, read, read:PREFIX, run:WORKFLOW, run,
+        /// consume:TOPIC, consume, deploy, backup, admin.
         #[arg(long, value_delimiter = ',', required = true)]
         scopes: Vec<Scope>,
+        /// End it after this long, such as 8h [default: never]
+        #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+        expires: Option<Duration>,
+        /// Put each of its reads and runs in the audit log.
+        #[arg(long)]
+        audit_reads: bool,
         #[command(flatten)]
         remote: Remote,
     },
-    /// List the names and scopes of the tokens that are good.
+    /// List the tokens that are good, each with its end, its maker and its scopes.
     List(Remote),
     /// End a token, on connections that are open too. Returns once no worker can act on it.
     Revoke {
@@ -34,15 +42,23 @@ pub(crate) enum Command {
 
 pub(crate) async fn run(command: Command) -> Result<()> {
     match command {
-        Command::Create { name, scopes, remote } => {
+        Command::Create { name, scopes, expires, audit_reads, remote } => {
             let mut out = output::stdout()?;
-            let token = remote.connect().await?.create_token(&TokenSpec { name, scopes }).await?;
+            let client = remote.connect().await?;
+            let life_ms = expires.map(|it| it.as_millis().try_into().unwrap_or(u64::MAX));
+            let expires_unix_ms = life_ms.map(|life_ms| unix_ms().saturating_add(life_ms));
+            let spec = TokenSpec { expires_unix_ms, audit_reads, ..TokenSpec::new(name, scopes) };
+            let token = client.create_token(&spec).await?;
             writeln!(out, "{token}")?;
         }
         Command::List(remote) => {
-            for TokenSpec { name, scopes } in remote.connect().await?.tokens().await? {
-                let scopes: Vec<String> = scopes.into_iter().map(String::from).collect();
-                writeln!(output::stdout()?, "{name:<24} {}", scopes.join(","))?;
+            for token in remote.connect().await?.tokens().await? {
+                let TokenSpec { name, scopes, expires_unix_ms, maker, audit_reads, .. } = token;
+                let end = expires_unix_ms.map_or("never".to_owned(), |it| time(it).to_string());
+                let (maker, scopes) =
+                    (maker.as_deref().unwrap_or("-"), spelled(&scopes, audit_reads));
+                let line = format!("{name:<24} ends {end:<20}  by {maker:<16} {scopes}");
+                writeln!(output::stdout()?, "{}", printable(&line))?;
             }
         }
         Command::Revoke { name, remote } => {
@@ -51,4 +67,9 @@ pub(crate) async fn run(command: Command) -> Result<()> {
         }
     }
     Ok(())
+}
+
+pub(super) fn spelled(scopes: &[Scope], audit_reads: bool) -> String {
+    let scopes = Vec::from_iter(scopes.iter().map(Scope::to_string)).join(",");
+    if audit_reads { format!("{scopes} (reads are audited)") } else { scopes }
 }

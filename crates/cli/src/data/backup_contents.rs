@@ -46,7 +46,11 @@ impl<R: Read> Batches<R> {
                 Section::Queues(pairs) => {
                     self.ready.extend(batches_of_queues(pairs).context("an outbox is damaged")?);
                 }
-                Section::Tokens(tokens) => self.tokens = tokens,
+                Section::Tokens(tokens) => {
+                    let entry = |(hash, name, scopes)| (hash, TokenSpec::new(name, scopes));
+                    self.tokens = tokens.into_iter().map(entry).collect();
+                }
+                Section::TokenList(list) => self.tokens = list.tokens,
                 Section::End(ending) => self.ending = Some(ending),
             }
             self.ready.retain(|batch| !batch.pairs.is_empty());

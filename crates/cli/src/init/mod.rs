@@ -50,6 +50,7 @@ const FILES: &[(&str, &str)] = &[
     sdk_file!("src/revoked.js"),
     sdk_file!("src/routes.js"),
     sdk_file!("src/testing.js"),
+    sdk_file!("src/token-file.js"),
     sdk_file!("src/worker.js"),
     sdk_file!("src/workers.js"),
 ];

@@ -104,7 +104,7 @@ impl Fixture {
 
     fn served_at(&self, url: &str, ca: Option<PathBuf>) -> Served<'_> {
         let token = self.expected.tokens.get("owner").cloned();
-        let credentials = Credentials { token, ca, tls_dir: None };
+        let credentials = Credentials { token, ca, ..Credentials::default() };
         Served { fixture: self, api: Api::with(url.to_owned(), &credentials), credentials }
     }
 

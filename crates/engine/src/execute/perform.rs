@@ -18,7 +18,7 @@ use crate::command::Command::{self, Client};
 use crate::decision::{Decision, nonce_of};
 use crate::layers::counters::Counters;
 use crate::layers::expiry::Expiry;
-use crate::layers::queues::{QueueStep, with_pin};
+use crate::layers::queues::{Posting, QueueStep, with_pin};
 use crate::submission::{Submission, earlier_restore};
 use crate::transaction::Transaction;
 
@@ -145,6 +145,12 @@ fn perform_undecided(
     let outcome = match command {
         Command::Queue(step) => {
             let step = QueueStep::decode(step).expect("a submission has been checked");
+            if let QueueStep::Audit(event) = step {
+                let posting = Posting::new(submission.sender()).in_view(view);
+                let no_room = || submission.not_run(Code::Overloaded, "the outboxes are full");
+                let is_posted = posting.audit(transaction, tenure, event)?;
+                return Ok(if is_posted { Answer::Found(None) } else { no_room() });
+            }
             let reply = step.perform(transaction, submission.priority, view)?;
             return Ok(Answer::Found(Some(reply)));
         }

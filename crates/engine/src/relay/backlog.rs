@@ -44,6 +44,9 @@ impl Queues {
         let directories = self.read_sites(host, directory_key()).await?;
         let mut backlog = Backlog::default();
         for queue in directories.iter().flat_map(|value| decode::<Vec<String>>(value)) {
+            if queue == leaseflow_protocol::audit::AUDIT_RECORD {
+                continue;
+            }
             let pointers = self.read_index(host, &queue).await?;
             let count = pointers.iter().map(|pointer| pointer.count).sum();
             if queue == TIMERS {

@@ -103,7 +103,7 @@ fn a_request_that_has_run_is_not_said_to_be_refused() {
 
 fn change_tokens(world: &mut World) {
     let Reply::View(view) = world.ask(Request::Meta(MetaRequest::View)) else { unreachable!() };
-    let list = TokenList { revision: view.tokens_revision, tokens: Vec::new() };
+    let list = TokenList::new(view.tokens_revision, Vec::new());
     world.ask(Request::Meta(MetaRequest::ReplaceTokens(list)));
 }
 

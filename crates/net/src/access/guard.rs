@@ -28,6 +28,7 @@ use tokio::time::{Instant, timeout};
 use crate::access::keyring::{Basis, REFRESH_PATIENCE};
 use crate::access::{Failure, Keyring, Rights, tokens};
 use crate::tls::PeerCertificate;
+use crate::unix_ms;
 
 /// How long a refused call's body is read for. Closing a socket on unread bytes
 /// resets it, and the client would see that instead of the reason.
@@ -50,6 +51,8 @@ enum Credential {
     Token {
         keyring: Arc<Keyring>,
         bearer: Bearer,
+        /// Its token's, which the keyring forgets soon after.
+        expires_unix_ms: Option<u64>,
         /// Whether a keyring that is out of date can allow its call.
         only_monitors: bool,
         /// It came to monitor, and the store did not say in time whether its token is good.
@@ -61,12 +64,15 @@ impl Caller {
     /// What it may do now. Ask again for later work, since its credential may be revoked.
     pub fn rights(&self) -> Rights {
         match &self.0 {
-            Some(Credential::Token { keyring, bearer, is_unconfirmed, .. }) => {
-                match keyring.rights(&bearer.hash) {
-                    Rights(Basis::Fresh(spec)) if *is_unconfirmed => Rights(Basis::Stale(spec)),
-                    rights => rights,
+            Some(Credential::Token {
+                keyring, bearer, expires_unix_ms, is_unconfirmed, ..
+            }) => match (keyring.rights(&bearer.hash), *expires_unix_ms) {
+                (Rights(Basis::Fresh(spec)), _) if *is_unconfirmed => Rights(Basis::Stale(spec)),
+                (Rights(Basis::Unknown), Some(end_ms)) if end_ms <= unix_ms() => {
+                    Rights(Basis::Expired(end_ms))
                 }
-            }
+                (rights, _) => rights,
+            },
             _ if self.is_shut_out() => Rights(Basis::Unknown),
             _ => Rights(Basis::Everything),
         }
@@ -130,7 +136,7 @@ impl Caller {
 
     /// Fails unless the call in `head` has a credential that meets `need`.
     async fn of(head: &Parts, keyring: Arc<Keyring>, need: Need<'_>) -> Result<Self, Problem> {
-        let Some(hash) = token_in(head).map(tokens::hash) else {
+        let Some(token) = token_in(head) else {
             let message = "this node needs a token; pass --token, set LEASEFLOW_TOKEN, \
                            or send `Authorization: Bearer TOKEN`";
             let shown = head.extensions.get().cloned().map(Credential::Certificate);
@@ -138,7 +144,9 @@ impl Caller {
                 .map(|shown| Self(Some(shown)))
                 .ok_or_else(|| Problem::new(Code::Unauthenticated, message));
         };
-        let mut is_unconfirmed = false;
+        // First, since the list may drop it during any wait below.
+        tokens::check_stated_end(token)?;
+        let (hash, mut is_unconfirmed) = (tokens::hash(token), false);
         if matches!(keyring.rights(&hash).0, Basis::Unknown) {
             // It may have been made a moment ago, through another node.
             in_time(head, keyring.look_up(REFRESH_PATIENCE)).await??;
@@ -169,10 +177,10 @@ impl Caller {
         let (rights, bearer) = keyring.admit(hash);
         let only_monitors = matches!(need, Need::Token | Need::Monitor);
         rights.check(need)?;
-        Ok((
-            Self(Some(Credential::Token { keyring, bearer, only_monitors, is_unconfirmed })),
-            rights,
-        ))
+        let expires_unix_ms = rights.token().and_then(|spec| spec.expires_unix_ms);
+        let token =
+            Credential::Token { keyring, bearer, expires_unix_ms, only_monitors, is_unconfirmed };
+        Ok((Self(Some(token)), rights))
     }
 }
 
@@ -201,6 +209,7 @@ pub fn guard(
                 let nobody = Credential::Token {
                     keyring,
                     bearer: NOBODY,
+                    expires_unix_ms: None,
                     only_monitors: true,
                     is_unconfirmed: false,
                 };
@@ -256,7 +265,7 @@ fn token_in(head: &Parts) -> Option<&str> {
     bearer_token(head.headers.get(AUTHORIZATION)?.to_str().ok()?)
 }
 
-fn bearer_token(authorization: &str) -> Option<&str> {
+pub(super) fn bearer_token(authorization: &str) -> Option<&str> {
     let (scheme, token) = authorization.split_once(' ')?;
     scheme.eq_ignore_ascii_case("bearer").then_some(token.trim())
 }

@@ -8,24 +8,31 @@
 //! A copy that has not been confirmed for [`TRUSTED_FOR`] allows only monitoring, which matters most
 //! while the store is down. So that bounds a revocation which could not be seen through.
 //!
+//! A token that has an end is refused from then on by this node's clock. A worker also
+//! [takes it off the list](super::tokens::drop_expired), which reaches nodes whose clocks are slow.
+//!
 //! A store that goes back may list a revoked token again. Each node that saw it go refuses it still,
 //! and takes it off that list.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use leaseflow_protocol::access::{
     Bearer, GoodTokens, Need, TokenHash, TokenList, TokenSpec, cannot_check, wrong_or_revoked,
 };
 use leaseflow_protocol::request::{Code, Problem};
+use leaseflow_protocol::sign_on::Issuer;
 use leaseflow_protocol::store::{MetaRequest, Reply, Request, Store};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
+
+use crate::access::tokens::expired;
+use crate::unix_ms;
 
 const REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 /// However many unknown tokens are tried, the store is asked no more often than this.
@@ -38,6 +45,8 @@ const SILENCE_MAX: Duration = Duration::from_millis(500);
 pub(crate) const TRUSTED_FOR: Duration = Duration::from_secs(5);
 /// A request that waits is not checked at every moment, so it is given up this much sooner.
 const RECHECK_MARGIN: Duration = Duration::from_millis(100);
+/// A token that ended this long ago is refused by any clock that is fit for TLS.
+const REMEMBERED_MS: u64 = 24 * 3600 * 1000;
 
 /// Knows no token until it [follows](Keyring::follow) a store.
 #[derive(Default)]
@@ -49,13 +58,17 @@ pub struct Keyring {
     wanted: Notify,
     /// Asks for another at once.
     needed: Notify,
+    /// Apart from the rest, since every call asks.
+    is_audited: AtomicBool,
 }
 
 #[derive(Default)]
 struct Known {
     good: Arc<GoodTokens>,
     specs: HashMap<TokenHash, Arc<TokenSpec>>,
-    revoked: HashSet<TokenHash>,
+    issuers: Vec<Issuer>,
+    /// With the end that each had.
+    revoked: HashMap<TokenHash, Option<u64>>,
     /// When the last question that the store answered was sent.
     confirmed: Option<Instant>,
     /// Which that was.
@@ -71,6 +84,8 @@ pub(crate) enum Basis {
     Everything,
     Fresh(Arc<TokenSpec>),
     Stale(Arc<TokenSpec>),
+    /// At this time.
+    Expired(u64),
     Unknown,
 }
 
@@ -128,7 +143,7 @@ impl Keyring {
     /// Takes out the tokens that were revoked before, and tells whether there were any.
     fn drop_revived(&self, list: &mut TokenList) -> bool {
         let known = self.known.borrow();
-        let revived = list.tokens.extract_if(.., |(hash, _)| known.revoked.contains(hash));
+        let revived = list.tokens.extract_if(.., |(hash, _)| known.revoked.contains_key(hash));
         let names: Vec<_> = revived.map(|(_, spec)| spec.name).collect();
         if !names.is_empty() {
             tracing::warn!("the store has gone back; revoking the tokens {names:?} again");
@@ -139,15 +154,18 @@ impl Keyring {
     fn confirm(&self, (number, asked): (u64, Instant), changed: Option<TokenList>) {
         self.known.send_modify(|known| {
             (known.answered, known.confirmed, known.is_store_silent) = (number, Some(asked), false);
-            if let Some(TokenList { revision, tokens }) = changed {
+            if let Some(TokenList { revision, tokens, issuers, is_audited }) = changed {
+                self.is_audited.store(is_audited, SeqCst);
+                known.issuers = issuers;
                 let hashes = tokens.iter().map(|(hash, _)| *hash).collect();
                 let specs = tokens.into_iter().map(|(hash, spec)| (hash, Arc::new(spec)));
                 let before = std::mem::replace(&mut known.specs, specs.collect());
                 // Otherwise they were lost with the store's state, and may be restored with it.
                 if revision > known.good.revision {
-                    known
-                        .revoked
-                        .extend(before.into_keys().filter(|it| !known.specs.contains_key(it)));
+                    let gone = before.into_iter().filter(|(it, _)| !known.specs.contains_key(it));
+                    known.revoked.extend(gone.map(|(hash, spec)| (hash, spec.expires_unix_ms)));
+                    let long_ago_ms = unix_ms().saturating_sub(REMEMBERED_MS);
+                    known.revoked.retain(|_, end_ms| end_ms.is_none_or(|it| it > long_ago_ms));
                 }
                 known.good = Arc::new(GoodTokens { revision, hashes });
             }
@@ -158,6 +176,29 @@ impl Keyring {
     pub fn good_tokens(&self) -> Option<Arc<GoodTokens>> {
         let known = self.known.borrow();
         (known.confirmed?.elapsed() + RECHECK_MARGIN < TRUSTED_FOR).then(|| known.good.clone())
+    }
+
+    /// Whether the audit log is on.
+    pub fn is_audited(&self) -> bool {
+        self.is_audited.load(SeqCst)
+    }
+
+    /// Whether the end of some token on the list has come, by this node's clock.
+    pub fn has_expired_tokens(&self) -> bool {
+        let now_ms = unix_ms();
+        self.known.borrow().specs.values().any(|spec| spec.has_expired(now_ms))
+    }
+
+    /// The issuers as they are now. Anybody can cause this.
+    pub async fn issuers(&self) -> Result<Vec<Issuer>, Problem> {
+        self.look_up(TRUSTED_FOR).await?;
+        Ok(self.known.borrow().issuers.clone())
+    }
+
+    /// The name of the token that an `Authorization` header has, if it is on the list.
+    pub fn name_in(&self, authorization: &str) -> Option<String> {
+        let hash = super::tokens::hash(super::guard::bearer_token(authorization)?);
+        Some(self.known.borrow().specs.get(&hash)?.name.clone())
     }
 
     /// Fetches a new copy at once, unless this one has that revision.
@@ -220,7 +261,13 @@ async fn stay_awake_for(time: Duration) {
 impl Known {
     fn rights(&self, hash: &TokenHash) -> Rights {
         let is_fresh = self.confirmed.is_some_and(|confirmed| confirmed.elapsed() < TRUSTED_FOR);
-        Rights(match self.specs.get(hash).cloned() {
+        let spec = self.specs.get(hash).cloned();
+        if let Some(end_ms) = spec.as_ref().and_then(|spec| spec.expires_unix_ms)
+            && end_ms <= unix_ms()
+        {
+            return Rights(Basis::Expired(end_ms));
+        }
+        Rights(match spec {
             Some(spec) if is_fresh => Basis::Fresh(spec),
             Some(spec) => Basis::Stale(spec),
             None => Basis::Unknown,
@@ -229,11 +276,32 @@ impl Known {
 }
 
 impl Rights {
-    /// The name of the token that they come from, if any.
-    pub fn token_name(&self) -> Option<&str> {
+    /// The token that they come from, if any.
+    pub fn token(&self) -> Option<&TokenSpec> {
         let (Basis::Fresh(spec) | Basis::Stale(spec)) = &self.0 else { return None };
-        Some(&spec.name)
+        Some(spec)
     }
+
+    /// Its name.
+    pub fn token_name(&self) -> Option<&str> {
+        Some(&self.token()?.name)
+    }
+
+    /// Whether the audit log is to have each of its reads and runs.
+    pub fn audits_reads(&self) -> bool {
+        self.token().is_some_and(|spec| spec.audit_reads)
+    }
+
+    /// What a secured node's records call their holder. No token's name begins with a bracket.
+    pub fn holder(&self) -> &str {
+        match &self.0 {
+            Basis::Everything => "(certificate)",
+            _ => self.token_name().unwrap_or(Self::STRANGER),
+        }
+    }
+
+    /// The holder of a credential that is not good.
+    pub const STRANGER: &str = "(unknown)";
 
     /// Whether they meet `need`.
     pub fn allow(&self, need: Need<'_>) -> bool {
@@ -243,7 +311,7 @@ impl Rights {
             Basis::Stale(spec) => {
                 matches!(need, Need::Token | Need::Monitor) && need.is_met_by(&spec.scopes)
             }
-            Basis::Unknown => false,
+            Basis::Expired(_) | Basis::Unknown => false,
         }
     }
 
@@ -257,6 +325,7 @@ impl Rights {
                     format!("the token {:?} may not do this; use one with {need}", spec.name);
                 Err(Problem::new(Code::Forbidden, message))
             }
+            Basis::Expired(end_ms) => Err(expired(*end_ms)),
             _ => Err(wrong_or_revoked()),
         }
     }
@@ -294,7 +363,7 @@ mod tests {
         let store = Reachable(Layout::even(1), Some(MemoryStore::new(Layout::even(1))).into());
         let keyring = Keyring::default();
         let script = async {
-            let spec = TokenSpec { name: "root".into(), scopes: vec![Scope::Admin] };
+            let spec = TokenSpec::new("root", vec![Scope::Admin]);
             let hash = tokens::hash(&tokens::create(&store, spec, None).await.unwrap().token);
             let check = |need| keyring.rights(&hash).check(need).map_err(|problem| problem.code);
             keyring.catch_up(REFRESH_PATIENCE).await.unwrap();
@@ -336,7 +405,7 @@ mod tests {
         let store = Reachable(Layout::even(1), Some(MemoryStore::new(Layout::even(1))).into());
         let (store, keyring) = (Distant(store), Keyring::default());
         let script = async {
-            let spec = TokenSpec { name: "root".into(), scopes: vec![Scope::Admin] };
+            let spec = TokenSpec::new("root", vec![Scope::Admin]);
             let hash = tokens::hash(&tokens::create(&store, spec, None).await.unwrap().token);
             sleep(TRUSTED_FOR).await;
             assert!(may_read(&keyring, hash).await);
@@ -352,15 +421,49 @@ mod tests {
         keyring.catch_up(TRUSTED_FOR).await.is_ok() && keyring.rights(&hash).allow(Need::Read)
     }
 
+    /// Tokio's clock is paused, and the wall clock is not.
+    #[tokio::test(start_paused = true)]
+    async fn a_token_is_refused_from_its_end_though_it_is_still_on_the_list() {
+        with_root(async |store, keyring, root| {
+            let mut list = tokens::read(store).await;
+            let ending = |end_ms| TokenSpec {
+                expires_unix_ms: Some(end_ms),
+                ..TokenSpec::new("ending", vec![Scope::Read])
+            };
+            list.tokens.extend([([1; 32], ending(1000)), ([2; 32], ending(u64::MAX))]);
+            store.call(Request::Meta(MetaRequest::ReplaceTokens(list))).await.unwrap();
+            assert!(may_read(keyring, [2; 32]).await && may_read(keyring, root).await);
+            let refusal = keyring.rights(&[1; 32]).check(Need::Token).unwrap_err();
+            assert_eq!(refusal.code, Code::Unauthenticated);
+            assert!(refusal.message.contains("it expired at 1970-01-01T00:00:01Z"));
+            assert!(keyring.has_expired_tokens());
+        })
+        .await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_fast_clock_takes_no_token_off_the_list() {
+        with_root(async |store, _, _| {
+            let mut list = tokens::read(store).await;
+            list.tokens[0].1.expires_unix_ms = Some(1000);
+            let replacing = Request::Meta(MetaRequest::ReplaceTokens(list));
+            store.call(replacing).await.unwrap();
+            // This store's clock stands at 0.
+            tokens::drop_expired(store).await;
+            assert_eq!(tokens::list(store).await.tokens.len(), 1);
+        })
+        .await;
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_token_stays_revoked_when_the_store_goes_back() {
         with_root(async |store, keyring, hash| {
-            let spec = TokenSpec { name: "root".into(), scopes: vec![Scope::Admin] };
+            let spec = TokenSpec::new("root", vec![Scope::Admin]);
             let kept = ([7; 32], TokenSpec { name: "kept".into(), ..spec.clone() });
             tokens::revoke(store, "root", None).await.unwrap();
             assert!(!may_read(keyring, hash).await);
             let mut earlier = MemoryStore::new(Layout::even(1));
-            let list = TokenList { revision: 0, tokens: vec![(hash, spec), kept.clone()] };
+            let list = TokenList::new(0, vec![(hash, spec), kept.clone()]);
             earlier.apply(Request::Meta(MetaRequest::ReplaceTokens(list)), 0).unwrap();
             *store.1.lock().unwrap() = Some(earlier);
             assert!(!may_read(keyring, hash).await && may_read(keyring, kept.0).await);
@@ -429,7 +532,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_token_that_is_revoked_while_its_call_is_under_way_changes_no_other() {
         with_root(async |store, _, hash| {
-            let spec = |name: &str| TokenSpec { name: name.into(), scopes: vec![Scope::Admin] };
+            let spec = |name: &str| TokenSpec::new(name, vec![Scope::Admin]);
             tokens::create(store, spec("other"), None).await.unwrap();
             let list = tokens::list(store).await;
             let memory = store.1.lock().unwrap().take();

@@ -11,6 +11,7 @@
 mod browsers;
 mod failure;
 mod guard;
+pub mod issuers;
 mod keyring;
 mod process;
 mod serve;

@@ -8,7 +8,7 @@ use std::ffi::{CStr, c_int, c_void};
 use std::{array, ptr};
 
 use leaseflow_protocol::Value;
-use leaseflow_protocol::failure::DEAD_LETTERS;
+use leaseflow_protocol::audit::is_reserved;
 use leaseflow_protocol::workflow::{NotACounter, is_topic};
 use rquickjs_sys as sys;
 
@@ -158,14 +158,14 @@ fn put(call: &Call<'_>, context: Context, [key, value]: Arguments<'_>) -> Result
 fn emit(call: &Call<'_>, context: Context, arguments: Arguments<'_>) -> Result<Handle, Thrown> {
     let is_named = arguments[0].kind() == Kind::String
         && access_with(call, context, arguments, |transaction, topic, value| {
-            (is_topic(topic) && topic != DEAD_LETTERS)
+            (is_topic(topic) && !is_reserved(topic))
                 .then(|| transaction.emit(topic, value))
                 .transpose()
         })?
         .is_some();
     if !is_named {
         let rule = c"a topic's name must be 1 to 128 letters, digits and the marks - _ . :, \
-                     and not leaseflow.dead-letters";
+                     and not leaseflow.dead-letters or the audit log's";
         return Err(context.throw_type_error(rule));
     }
     Ok(context.undefined())

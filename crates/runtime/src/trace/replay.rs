@@ -4,8 +4,8 @@
 //! effect. The calls made until then are remembered, so that the interpreter need not repeat them.
 
 use leaseflow_protocol::Value;
+use leaseflow_protocol::audit::is_reserved;
 use leaseflow_protocol::expiry::whole_ms;
-use leaseflow_protocol::failure::DEAD_LETTERS;
 use leaseflow_protocol::limits::KEY_BYTES_MAX;
 use leaseflow_protocol::number::EXACT_INTEGER_MAX;
 use leaseflow_protocol::request::Outcome;
@@ -216,7 +216,7 @@ impl Replay {
 
     fn emit(&mut self, topic: Register, json: Register, host: &mut Host<'_>) -> Result<(), Turn> {
         let topic = self.registers.string(topic, KEY_BYTES_MAX);
-        let topic = usual(topic.filter(|topic| is_topic(topic) && *topic != DEAD_LETTERS))?;
+        let topic = usual(topic.filter(|topic| is_topic(topic) && !is_reserved(topic)))?;
         let value = Value::from(usual(self.registers.within(json, host.limits.value_bytes))?);
         host.transaction.emit(topic, value.clone())?;
         let call = (Request::Emit(topic.into(), value), Ok(Reply::Done));

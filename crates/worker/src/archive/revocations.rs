@@ -10,7 +10,7 @@ use crate::shell::Shell;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Ends once the archive has no token that the cluster lacks, or is off.
+/// Ends once the archive has no token or issuer that the cluster lacks, or is off.
 pub(crate) async fn until_archived(shell: &Shell) {
     while !is_archived(shell).await.unwrap_or(false) {
         sleep(POLL_INTERVAL).await;
@@ -21,5 +21,7 @@ async fn is_archived(shell: &Shell) -> Result<bool, Error> {
     let Some(archiving) = shell.standing.borrow().view.archive.clone() else { return Ok(true) };
     let archived = shell.uploads.reach(&archiving).await?.tokens().await?;
     let good = tokens::read(&*shell.store).await;
-    Ok(archived.tokens.iter().all(|(hash, _)| good.has(hash)))
+    let is_harmless = |(hash, spec): &(_, _)| good.has(hash) || !tokens::is_restorable(spec);
+    Ok(archived.tokens.iter().all(is_harmless)
+        && archived.issuers.iter().all(|it| good.issuers.contains(it)))
 }

@@ -43,6 +43,10 @@ impl Connection {
         })
     }
 
+    pub(crate) fn address(&self) -> IpAddr {
+        self.address
+    }
+
     /// Notes that a call has been let in. One that anybody may make shows nothing.
     pub(crate) fn note_call(&self, caller: &Caller) {
         if caller.is_anybody() {

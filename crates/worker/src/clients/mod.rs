@@ -2,6 +2,7 @@
 
 pub(crate) mod budget;
 pub(crate) mod connection;
+pub(crate) mod denials;
 mod fair_queue;
 pub(crate) mod limits;
 pub(crate) mod preparing;

@@ -6,9 +6,7 @@ use axum::body::Body;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
-use futures::FutureExt;
-use leaseflow_net::access::{Caller, tokens};
-use leaseflow_protocol::access::{Need, NewToken, TokenSpecs};
+use leaseflow_protocol::access::Need;
 use leaseflow_protocol::admin::{
     DeployOptions, Deployed, Deployments, KeyQuery, Lease, REPLACES_HEADER, SEEN_REVISION_HEADER,
     Status,
@@ -29,27 +27,14 @@ use tokio::sync::{Mutex, OwnedSemaphorePermit};
 use super::call::{Call, malformed};
 use super::spelling::{self, Failure};
 use crate::admin::overview::Survey;
-use crate::admin::{deployments, id_window, rollout, upgrade};
-use crate::archive::revocations;
+use crate::admin::{deployments, id_window, upgrade};
 use crate::clock::unix_ms;
 use crate::reads::loaded::Wanted;
 use crate::reads::{listing, records};
-use crate::standby::orders;
 
 /// The store keeps the notes of a thousand deployments in memory.
 const NOTE_BYTES_MAX: usize = 256;
-/// Every node keeps every token's name and scopes in memory.
 const SETTING_BYTES_MAX: usize = 4 << 10;
-const TOKENS_ARE_LATE: &str =
-    "the store did not answer in time; list the tokens to see what it did";
-const ARCHIVE_IS_LATE: &str = "the token can do nothing more here, but the archive has yet to hear \
-    of that, so a restore or a promotion would bring it back; see `leaseflow archive status`";
-const NO_TOKEN_AND_ARCHIVE_IS_LATE: &str = "nothing was revoked now, since that name is not in \
-    `leaseflow tokens list`. If it was revoked earlier, the archive may have yet to hear of that";
-const REVOKE_AT_THE_STANDBY: &str = "this cluster now has no such token, but it has been replaced; \
-    revoke it at the promoted standby too";
-const REVOCATION_IS_LATE: &str = "the token is off the list, but some worker has yet to confirm \
-                                  that it can do nothing there; check the status, and revoke it again";
 const CODE_IS_LATE: &str = "this worker has not loaded the current deployment, so it cannot tell \
                             what would be removed, and nothing was deployed; see its log, and ask \
                             another worker or pass --allow-removing";
@@ -59,6 +44,7 @@ type Reply<T> = Result<Json<T>, Failure>;
 pub(super) async fn deploy(call: Call, body: Body) -> Reply<Deployed> {
     let (code, _reservation) = call.read(body, DEPLOYMENT_BYTES_MAX).await?;
     let options: DeployOptions = call.query()?;
+    call.audit("deploy", &options.message).await?;
     let permit = call.acquire(&call.shell.limits.trial_loads).await?;
     let code = if options.was_accepted { code.into() } else { deployments::as_new(code.into()) };
     switch_to(&call, code, options, permit).await
@@ -69,6 +55,7 @@ pub(super) async fn roll_back(call: Call, body: Body) -> Reply<Deployed> {
     call.nothing(body).await?;
     let (number, options) = (call.subject("/rollback")?.parse(), call.query::<DeployOptions>()?);
     let number = number.map_err(|_| malformed("a deployment is named by its number"))?;
+    call.audit("rollback", &format!("{number}")).await?;
     let reason = if options.message.is_empty() { "" } else { ": " };
     let message = format!("rollback to {number}{reason}{}", options.message);
     let permit = call.acquire(&call.shell.limits.trial_loads).await?;
@@ -129,6 +116,8 @@ pub(super) async fn keys(call: Call) -> Result<Response, Failure> {
         return Err(malformed(format!("limit is from 1 to {LISTING_KEYS_MAX}")).into());
     }
     check_key(&query.prefix).and(check_key(query.start.as_deref().unwrap_or_default()))?;
+    call.check_may_read(&query.prefix)?;
+    call.audit_read("list", &query.prefix).await?;
     let _permit = call.acquire(&call.shell.limits.listings).await?;
     let read = async {
         let mut page = listing::page(&call.shell, query).await?;
@@ -144,6 +133,7 @@ pub(super) async fn keys(call: Call) -> Result<Response, Failure> {
 pub(super) async fn lease(call: Call) -> Reply<Lease> {
     let key = call.subject("")?;
     check_key(&key)?;
+    call.audit_read("lease", &key).await?;
     let _permit = call.acquire(&call.shell.limits.lease_lookups).await?;
     let read = records::lease(&call.shell, Key::user(&key));
     Ok(Json(call.ask(Wanted::Everything.read(&call.shell, read)).await?))
@@ -160,6 +150,7 @@ pub(super) async fn set_id_window(call: Call, body: Body) -> Reply<IdWindow> {
         let message = "that horizon is in this worker's future; check both machines' clocks";
         return Err(malformed(message).into());
     }
+    call.audit("set-id-window", &serde_json::json!(window).to_string()).await?;
     let late = "the window has not reached every worker yet; check the status, and set it again";
     let seen = call.number(SEEN_REVISION_HEADER)?;
     call.change(late, id_window::set(&call.shell, window, seen, call.caller.token()))
@@ -174,41 +165,9 @@ pub(super) async fn upgrade(call: Call) -> Reply<Upgrade> {
 
 pub(super) async fn finalize_upgrade(call: Call, body: Body) -> Reply<Upgrade> {
     call.nothing(body).await?;
+    call.audit("finalize-upgrade", "").await?;
     let late = "the upgrade is not finalized yet; see `leaseflow upgrade status`, and run it again";
     call.change(late, upgrade::finalize(&call.shell, call.caller.token())).await.map(Json)
-}
-
-pub(super) async fn create_token(call: Call, body: Body) -> Reply<NewToken> {
-    let spec = call.json(body, SETTING_BYTES_MAX).await?;
-    let creating = tokens::create(&*call.shell.store, spec, call.caller.token());
-    call.change(TOKENS_ARE_LATE, creating).await.map(Json)
-}
-
-pub(super) async fn tokens(call: Call) -> Reply<TokenSpecs> {
-    Ok(Json(call.ask(async { Ok(tokens::list(&*call.shell.store).await) }).await?))
-}
-
-pub(super) async fn revoke_token(mut call: Call) -> Reply<TokenSpecs> {
-    let (name, by) = (call.subject("")?, call.caller.token());
-    call.confirm_afresh().await?;
-    if call.caller.rights().token_name() == Some(&name) {
-        // Otherwise its own success could cut it short.
-        call.caller = Caller::default();
-    }
-    let left = call.change(TOKENS_ARE_LATE, tokens::revoke(&*call.shell.store, &name, by)).await;
-    // If there is no such token, this may be the repeat of a call that got no further.
-    if let Ok(_) | Err(Failure::Refused(Problem { code: Code::BadRequest, .. })) = left {
-        let enforced = call.within(REVOCATION_IS_LATE, rollout::complete(&call.shell)).await;
-        enforced.map_err(Failure::Unknown)?;
-        call.ask(orders::check_stays_revoked(&call.shell, &name)).await?;
-        let archived = revocations::until_archived(&call.shell).map(Ok);
-        let late = if left.is_ok() { ARCHIVE_IS_LATE } else { NO_TOKEN_AND_ARCHIVE_IS_LATE };
-        call.within(late, archived).await.map_err(Failure::Unknown)?;
-        if call.ask(call.shell.current_view()).await?.is_replaced() {
-            return Err(Failure::Refused(Problem::new(Code::BadRequest, REVOKE_AT_THE_STANDBY)));
-        }
-    }
-    left.map(Json)
 }
 
 #[derive(Default, Deserialize)]

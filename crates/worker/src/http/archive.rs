@@ -7,7 +7,7 @@ use axum::body::Body;
 use axum::response::Response;
 use futures::{StreamExt, stream};
 use leaseflow_archive::feed::Filter;
-use leaseflow_protocol::archive::Status;
+use leaseflow_protocol::archive::{Order, Status};
 use leaseflow_protocol::feed::FeedQuery;
 use leaseflow_protocol::request::{Code, Problem};
 use tokio::time::timeout;
@@ -31,20 +31,26 @@ pub(super) async fn status(call: Call) -> Result<Json<Status>, Failure> {
 }
 
 pub(super) async fn start(call: Call, body: Body) -> Result<Json<Status>, Failure> {
-    let setting = call.json(body, SETTING_BYTES_MAX).await?;
+    let setting: Order = call.json(body, SETTING_BYTES_MAX).await?;
+    // Such a URL is refused later, and may have a password.
+    let url = Some(&*setting.url).filter(|url| !url.contains(['@', '?']));
+    call.audit("start-archive", url.unwrap_or_default()).await?;
     call.change(LATE, setting::start(&call.shell, setting, call.caller.token())).await.map(Json)
 }
 
 pub(super) async fn stop(call: Call, body: Body) -> Result<Json<Status>, Failure> {
     call.nothing(body).await?;
     let seen = call.query()?;
+    call.audit_if_able("stop-archive", "").await?;
     call.change(LATE, setting::stop(&call.shell, seen, call.caller.token())).await.map(Json)
 }
 
 pub(super) async fn changes(call: Call) -> Result<Response, Failure> {
     let FeedQuery { after, prefix, share, follow } = call.query()?;
+    call.check_may_read(&prefix)?;
     let after = after.map(|cursor| cursor.parse()).transpose().map_err(Problem::from)?;
     let silence_max = check_can_stream(&call).and(silence_max(&call))?;
+    call.audit("changes", &prefix).await?;
     let permit = call.acquire(&call.shell.limits.feeds).await?;
     let filter = Filter { prefix, share };
     let opening = Reader::open(call.shell.clone(), &call.connection, after, filter, follow);

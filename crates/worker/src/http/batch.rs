@@ -27,6 +27,7 @@ use tokio::time::sleep;
 use super::arriving::{Arrival, Frame};
 use super::hangup::{DELIVERY_POLL_INTERVAL, Socket};
 use super::spelling;
+use crate::audit;
 use crate::clients::budget::Loan;
 use crate::clients::connection::Connection;
 use crate::clients::responder::{ReplyTo, Responder};
@@ -92,7 +93,7 @@ async fn delay_exit(shell: &Shell, outbox: &Outbox, socket: Socket) -> Infallibl
 }
 
 async fn read(
-    shell: &Shell,
+    shell: &Arc<Shell>,
     (caller, connection): (&Caller, &Arc<Connection>),
     mut calls: Reader<impl AsyncRead + Unpin>,
     outbox: &Arc<Outbox>,
@@ -119,8 +120,8 @@ async fn read(
 
 /// Submits `first`, and the calls that have arrived behind it. Says how long that took.
 fn submit_group(
-    shell: &Shell,
-    (caller, connection): (&Caller, &Connection),
+    shell: &Arc<Shell>,
+    (caller, connection): (&Caller, &Arc<Connection>),
     outbox: &Arc<Outbox>,
     first: (Call, IsNewId),
     calls: &mut Reader<impl AsyncRead + Unpin>,
@@ -130,7 +131,7 @@ fn submit_group(
     if rights.allow(Need::Token) {
         connection.note_call(caller);
     }
-    let mut next = Some(first);
+    let (mut next, is_audited) = (Some(first), shell.is_audited());
     while let Some((Call { number, timeout_ms, operation }, IsNewId(is_new_id))) = next {
         let reply_to = ReplyTo::Batch { outbox: outbox.clone(), number };
         let allowed = rights.check(Need::of(&operation));
@@ -149,12 +150,19 @@ fn submit_group(
                 };
                 let command =
                     if is_new_id { intake.with_new_id(operation) } else { operation.into() };
-                let small = shell.large_requests.offer(connection, command, responder);
-                if let Some((command, responder)) = small {
+                if is_audited && let Some(event) = audit::event_of(&command, &rights, connection) {
+                    audit::submit_after(shell, connection, event, (command, responder));
+                } else if let Some((command, responder)) =
+                    shell.large_requests.offer(connection, command, responder)
+                {
                     intake.submit(command, responder);
                 }
             }
             Err(problem) if matches!(problem.code, Code::Unauthenticated | Code::Forbidden) => {
+                if is_audited && let Some((action, target)) = audit::describe(&operation) {
+                    let call = format!("{action} {target}");
+                    audit::note_denial(shell, rights.holder(), connection, &call);
+                }
                 reply_to.send(Answer::Refused(problem), None, &shell.metrics);
             }
             Err(problem) => {

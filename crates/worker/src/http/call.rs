@@ -8,8 +8,9 @@ use axum::body::Body;
 use axum::extract::{FromRequestParts, Query};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, Uri, Version};
-use leaseflow_net::access::{Caller, GuardWait};
+use leaseflow_net::access::{Caller, GuardWait, tokens};
 use leaseflow_protocol::Id;
+use leaseflow_protocol::access::Need;
 use leaseflow_protocol::limits::{ARGUMENTS_BYTES_MAX, TIMEOUT_MS_DEFAULT};
 use leaseflow_protocol::request::{Code, Problem};
 use percent_encoding::percent_decode_str;
@@ -21,9 +22,13 @@ use super::arriving::Arrival;
 use super::hangup::Socket;
 use super::spelling::Failure;
 use super::target::Unheeded;
+use crate::audit;
 use crate::clients::budget::Reservation;
 use crate::clients::connection::Connection;
 use crate::shell::Shell;
+
+/// How long a call that must work in an outage waits for its event of the audit log.
+const AUDIT_PATIENCE_MS: u32 = 1000;
 
 pub(super) struct Call {
     pub shell: Arc<Shell>,
@@ -144,6 +149,75 @@ impl Call {
     pub(super) async fn confirm_afresh(&self) -> Result<(), Problem> {
         let late = "the store did not answer in time to check the token";
         self.within(late, self.caller.confirm_with_store(Duration::MAX)).await
+    }
+
+    /// Fails unless it may read every key that begins with `prefix`.
+    pub(super) fn check_may_read(&self, prefix: &str) -> Result<(), Problem> {
+        self.caller.rights().check(Need::ReadWithin(prefix))
+    }
+
+    /// Logs the call, on a secured worker. While the audit log is on, this fails unless its event
+    /// commits there.
+    pub(super) async fn audit(&self, action: &str, target: &str) -> Result<(), Problem> {
+        self.audit_as(self.caller.rights().holder(), action, target).await
+    }
+
+    pub(super) async fn audit_as(
+        &self,
+        caller: &str,
+        action: &str,
+        target: &str,
+    ) -> Result<(), Problem> {
+        self.record(caller, action, target, u32::MAX).await?
+    }
+
+    /// The same for a call that takes rights away, which no outage of the records may hold up.
+    pub(super) async fn audit_if_able(&self, action: &str, target: &str) -> Result<(), Problem> {
+        let rights = self.caller.rights();
+        self.record(rights.holder(), action, target, AUDIT_PATIENCE_MS).await.map(drop)
+    }
+
+    /// The same as [`Self::audit`], if its token's reads are audited.
+    pub(super) async fn audit_read(&self, action: &str, target: &str) -> Result<(), Problem> {
+        let is_audited = self.shell.is_audited() && self.caller.rights().audits_reads();
+        if is_audited { self.audit(action, target).await } else { Ok(()) }
+    }
+
+    /// For a call that needs a cluster with no commits, and so can have no event.
+    pub(super) fn log(&self, action: &str) {
+        if self.shell.keyring.is_some() {
+            audit::log(&audit::event(self.caller.rights().holder(), &self.connection, action, ""));
+        }
+    }
+
+    /// The inner error is that of the commit.
+    async fn record(
+        &self,
+        caller: &str,
+        action: &str,
+        target: &str,
+        patience_ms: u32,
+    ) -> Result<Result<(), Problem>, Problem> {
+        if self.shell.keyring.is_none() {
+            return Ok(Ok(()));
+        }
+        // This also brings the news that the log is on, to a worker that was suspended.
+        self.confirm_afresh().await?;
+        let event = audit::event(caller, &self.connection, action, target);
+        audit::log(&event);
+        let has_log = async {
+            // With no token to confirm, nothing has been asked of the store yet.
+            let is_on = match self.caller.token() {
+                Some(_) => self.shell.is_audited(),
+                None => tokens::read(&*self.shell.store).await.is_audited,
+            };
+            Ok(is_on && !self.shell.current_view().await?.is_closed())
+        };
+        if !self.within("the store did not answer in time; check its status", has_log).await? {
+            return Ok(Ok(()));
+        }
+        let left_ms = self.timeout_ms()?.saturating_sub(self.received.elapsed().as_millis() as u32);
+        Ok(audit::commit(&self.shell, &event, left_ms.min(patience_ms)).await)
     }
 
     /// An empty body stands for `{}`.

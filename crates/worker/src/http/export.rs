@@ -1,4 +1,5 @@
-//! What is read from a [`Snapshot`]: an export for other programs, a backup, and the dead letters.
+//! What is read from a [`Snapshot`]: an export for other programs, a backup, the dead letters and
+//! the audit log.
 //!
 //! All are streamed, so a failure can only break the response off. None ends
 //! cleanly unless the snapshot held throughout, and a revocation of its token ends it.
@@ -12,6 +13,7 @@ use leaseflow_engine::{Expired, Waiting, entries_in, is_backed_up, is_outbox, me
 use leaseflow_net::access::Caller;
 use leaseflow_protocol::access::Need;
 use leaseflow_protocol::admin::{HEARTBEAT_HEADER, SNAPSHOT_HEADER};
+use leaseflow_protocol::audit::{AUDIT_HEADER, AUDIT_RECORD, AuditEvent};
 use leaseflow_protocol::backup::{Ending, Section, Writer};
 use leaseflow_protocol::collection::is_collection;
 use leaseflow_protocol::expiry::{is_unexpired, spelled};
@@ -56,6 +58,8 @@ struct ExportQuery {
 
 pub(super) async fn export(call: Call) -> Result<Response, Failure> {
     let ExportQuery { as_loaded, prefix, cursor, share, snapshot: name } = call.query()?;
+    call.check_may_read(&prefix)?;
+    call.audit("export", &prefix).await?;
     let loaded = loaded(&call, Wanted::of(as_loaded)).await?;
     // Before the snapshot, since a deadline may be put off just after it.
     let now = async { Ok(call.shell.queues.expired(&call.shell.host()).await) };
@@ -153,6 +157,7 @@ async fn unexpired(
 
 /// Unlike receiving them, this leases none, and gives each exactly once.
 pub(super) async fn dead_letters(call: Call) -> Result<Response, Failure> {
+    call.audit("dead-letters", "").await?;
     let loaded = loaded(&call, Wanted::Everything).await?;
     let (snapshot, shell) = (snapshot(&call).await?, call.shell.clone());
     let pages = snapshot.clone().scan(Key::new(Space::Queue, ""));
@@ -162,6 +167,31 @@ pub(super) async fn dead_letters(call: Call) -> Result<Response, Failure> {
             lines.extend([br#"{"id":""#, id.as_bytes(), br#"","value":"#, &body, b"}\n"].concat());
         }
     })
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct AuditQuery {
+    since_unix_ms: u64,
+}
+
+pub(super) async fn audit_log(call: Call) -> Result<Response, Failure> {
+    let AuditQuery { since_unix_ms } = call.query()?;
+    call.audit("read-audit", "").await?;
+    let (loaded, snapshot) = (loaded(&call, Wanted::Everything).await?, snapshot(&call).await?);
+    let pages = snapshot.clone().scan(Key::new(Space::Queue, ""));
+    let lines = json_lines(&call, snapshot, loaded, pages, move |name, value, lines| {
+        let is_wanted = |it: &Waiting<'_>| {
+            let is_older = |event: AuditEvent| event.unix_ms < since_unix_ms;
+            it.queue == AUDIT_RECORD && !serde_json::from_slice(&it.body).is_ok_and(is_older)
+        };
+        for Waiting { body, .. } in messages_in(name, value).into_iter().flatten().filter(is_wanted)
+        {
+            lines.extend(body.iter().chain(b"\n"));
+        }
+    })?;
+    let state = if call.shell.is_audited() { "on" } else { "off" };
+    Ok(([(AUDIT_HEADER, state)], lines).into_response())
 }
 
 fn letters_in<'a>(name: &'a str, value: &'a [u8]) -> impl Iterator<Item = Waiting<'a>> {
@@ -212,6 +242,7 @@ fn json_lines(
 }
 
 pub(super) async fn backup(call: Call) -> Result<Response, Failure> {
+    call.audit("backup", "").await?;
     let (snapshot, taken_unix_ms) = (snapshot(&call).await?, unix_ms());
     let before = call.ask(call.shell.current_view()).await?;
     if before.is_closed() {
@@ -259,7 +290,7 @@ fn backed_up(
         let tokens = snapshot.tokens().await?.tokens;
         let has_tokens = !tokens.is_empty();
         let end = Section::End(Ending { nonce: rand::random(), taken_unix_ms, code, id_window });
-        Ok(has_tokens.then_some(Section::Tokens(tokens)).into_iter().chain([end]).collect())
+        Ok(has_tokens.then_some(Section::of_tokens(tokens)).into_iter().chain([end]).collect())
     });
     keys.chain(pages).chain(ids).chain(queues).chain(end)
 }

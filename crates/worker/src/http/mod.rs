@@ -2,6 +2,7 @@
 //!
 //! Every request that is HTTP at all gets JSON back, whatever is wrong with it.
 
+mod access;
 mod admin;
 mod afresh;
 mod answers;
@@ -10,6 +11,7 @@ mod arriving;
 mod batch;
 mod call;
 mod dashboard;
+mod denials;
 mod direct;
 mod export;
 mod fast_path;
@@ -19,6 +21,7 @@ mod operations;
 mod prometheus;
 mod repeats;
 mod restore;
+mod sign_on;
 mod spelling;
 mod streams;
 mod target;
@@ -44,7 +47,9 @@ use tokio::sync::{Mutex, watch};
 
 use self::fast_path::FastPath;
 use self::hangup::Socket;
+use crate::admin::expired_tokens;
 use crate::admin::overview::Survey;
+use crate::audit;
 use crate::clients::budget::Loan;
 use crate::clients::connection::Connection;
 use crate::shell::Shell;
@@ -92,6 +97,8 @@ pub(crate) fn guarded_router(shell: &Arc<Shell>) -> Routes {
     if let Some(keyring) = shell.keyring.clone() {
         let store = shell.store.clone();
         router = guard(router, keyring.clone(), needs::of);
+        shell.tasks.spawn(expired_tokens::keep_dropping(shell.clone(), keyring.clone()));
+        shell.tasks.spawn(audit::keep_recording_denials(shell.clone()));
         shell.tasks.spawn(async move { match keyring.follow(store.as_ref()).await {} });
     }
     Routes { router, shell: shell.clone() }
@@ -129,6 +136,7 @@ async fn converse(
         let is_repeatable = repeats::is_repeatable(&request);
         let mut routers = routers.clone();
         let routes = routers.borrow_and_update();
+        let attempt = denials::Attempt::of(&request, &routes.shell);
         let call = if !direct::takes(&request) {
             request.extensions_mut().insert(socket);
             request.extensions_mut().insert(connection.clone());
@@ -144,6 +152,7 @@ async fn converse(
         drop(routes);
         let call = afresh::unless_replaced(call, routers);
         Either::Right(call.map_ok(move |response| {
+            attempt.inspect(|attempt| attempt.handle_answer(response.status(), &connection));
             uncached(invite_retry(answers::bounded(response, &backlog, connection), is_repeatable))
         }))
     });
@@ -201,8 +210,18 @@ fn router(shell: Arc<Shell>) -> Router {
         .route("/v1/restore", post(restore::step))
         .route("/v1/restore/batches", post(restore::batch))
         .route("/v1/id-window", put(admin::set_id_window))
-        .route("/v1/tokens", get(admin::tokens).post(admin::create_token))
-        .route("/v1/tokens/{name}", delete(admin::revoke_token))
+        .route("/v1/tokens", get(access::tokens).post(access::create_token))
+        .route("/v1/tokens/{name}", delete(access::revoke_token))
+        // A token may be called that too.
+        .route("/v1/tokens/exchange", post(sign_on::exchange).delete(access::revoke_token))
+        .route("/v1/sign-in", post(sign_on::begin))
+        .route("/v1/sign-in/poll", post(sign_on::poll))
+        .route("/v1/issuers", get(access::issuers).post(access::add_issuer))
+        .route("/v1/issuers/{name}", delete(access::remove_issuer))
+        .route(
+            "/v1/audit",
+            get(export::audit_log).put(access::start_audit).delete(access::stop_audit),
+        )
         .route("/v1/upgrade", get(admin::upgrade))
         .route("/v1/upgrade/finalize", post(admin::finalize_upgrade))
         .route("/v1/status", get(admin::status))
@@ -214,6 +233,7 @@ fn router(shell: Arc<Shell>) -> Router {
         .route("/metrics", get(prometheus::metrics))
         .fallback(spelling::no_such_call)
         .method_not_allowed_fallback(wrong_method)
+        .layer(Extension(sign_on::SignOn::new()))
         .with_state(shell)
 }
 

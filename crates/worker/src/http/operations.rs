@@ -14,6 +14,7 @@ use tokio::sync::oneshot;
 
 use super::call::{Call, malformed};
 use super::spelling::{self, Failure};
+use crate::audit;
 use crate::clients::budget::Reservation;
 use crate::clients::responder::{ReplyTo, Responder, or_stopped};
 use crate::driver::intake::Intake;
@@ -177,13 +178,18 @@ async fn perform_timed(
     reservation: Reservation,
     timing: Option<oneshot::Sender<Timing>>,
 ) -> Result<Answer, Problem> {
-    let (timeout_ms, may_read) = (call.left_ms()?, call.caller.rights().allow(Need::Read));
+    let rights = call.caller.rights();
+    let (timeout_ms, may_read) = (call.left_ms()?, rights.allow(Need::Read));
     let (sender, receiver) = oneshot::channel();
     let (reply_to, received) = (ReplyTo::Http(sender), Instant::now());
     let caller = call.caller.clone();
     let responder =
         Responder { reply_to, received, timeout_ms, reservation, caller, may_read, timing };
-    if let Some((command, responder)) =
+    if call.shell.is_audited()
+        && let Some(event) = audit::event_of(&command, &rights, &call.connection)
+    {
+        audit::submit_after(&call.shell, &call.connection, event, (command, responder));
+    } else if let Some((command, responder)) =
         call.shell.large_requests.offer(&call.connection, command, responder)
     {
         Intake::new(&call.shell).submit(command, responder);

@@ -43,6 +43,9 @@ pub(super) async fn step(call: Call, body: Body) -> Result<Json<Stepped>, Failur
         LoadStep::End { tokens, .. } => tokens.iter().map(|(hash, _)| *hash).collect(),
         _ => Vec::new(),
     };
+    if matches!(step, LoadStep::Begin(_)) {
+        call.log("restore");
+    }
     let taking = async {
         let workers = shell.current_view().await?.live().count();
         let load = Loader { shell, by: call.caller.token() }.take(step).await?;
@@ -65,12 +68,14 @@ pub(super) async fn standby(call: Call) -> Result<Json<StandbyStatus>, Failure> 
 
 pub(super) async fn follow(call: Call, body: Body) -> Result<Json<StandbyStatus>, Failure> {
     let order: Follow = call.json(body, URL_BYTES_MAX).await?;
+    call.log("start-standby");
     call.change(LATE, orders::follow(&call.shell, &order, call.caller.token())).await.map(Json)
 }
 
 pub(super) async fn promote(call: Call, body: Body) -> Result<Json<StandbyStatus>, Failure> {
     let order: Option<Promote> = call.json(body, URL_BYTES_MAX).await?;
     let consent = order.unwrap_or_default().consent();
+    call.log("promote");
     let promoting = async {
         let status = orders::promote(&call.shell, consent, call.caller.token()).await?;
         if status.stage == Stage::Promoted {

@@ -21,7 +21,7 @@ use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 use super::call::malformed;
 
 /// Each twin's path after `/v1/by-name/`. The name belongs after its first segment.
-const BY_NAME: [&str; 14] = [
+const BY_NAME: [&str; 15] = [
     "workflows",
     "watch",
     "dry-runs",
@@ -36,6 +36,7 @@ const BY_NAME: [&str; 14] = [
     "ranges",
     "leases",
     "tokens",
+    "issuers",
 ];
 
 /// The refusal of a parameter, which waits until the guard has had its say.
@@ -82,6 +83,7 @@ fn known_parameters(method: &Method, call: &str) -> Option<&'static [&'static st
         "archive" if method == Method::DELETE => Some(&["revision", "abandonStandby"]),
         _ if call.starts_with("by-name/") => Some(&["name"]),
         "restore" => Some(&["incarnation"]),
+        "audit" if method == Method::GET => Some(&["since_unix_ms"]),
         "status" => Some(&["current"]),
         _ => Some(&[]),
     }

@@ -13,6 +13,7 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use futures::stream;
 use leaseflow_engine::{Event, Receive, Stamp};
+use leaseflow_protocol::audit::{AUDIT_RECORD, AUDIT_TOPIC};
 use leaseflow_protocol::limits::{ARGUMENTS_BYTES_MAX, EVENTS_PER_CALL_MAX};
 use leaseflow_protocol::number::whole_number;
 use leaseflow_protocol::request::{Code, Problem};
@@ -259,7 +260,13 @@ pub(super) async fn peek(call: Call, body: Body) -> Result<Response, Failure> {
 
 fn topic(call: &Call, verb: &str) -> Result<String, Problem> {
     let refusal = || malformed("a topic's name is 1 to 128 letters, digits and the marks - _ . :");
-    Some(call.subject(verb)?).filter(|topic| is_topic(topic)).ok_or_else(refusal)
+    let topic = Some(call.subject(verb)?).filter(|topic| is_topic(topic)).ok_or_else(refusal)?;
+    if topic == AUDIT_RECORD {
+        return Err(malformed(format!(
+            "that is no topic; consume {AUDIT_TOPIC}, or run `leaseflow audit`"
+        )));
+    }
+    Ok(topic)
 }
 
 fn check(what: &str, number: u64, range: RangeInclusive<u64>) -> Result<(), Problem> {

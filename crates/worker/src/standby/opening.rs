@@ -6,7 +6,7 @@
 use futures::future;
 use leaseflow_archive::{Name, Part};
 use leaseflow_engine::Requeue;
-use leaseflow_net::access::tokens;
+use leaseflow_net::access::{issuers, tokens};
 use leaseflow_promotion::ending;
 use leaseflow_protocol::archive::Cut;
 use leaseflow_protocol::membership::{Note, View};
@@ -60,10 +60,12 @@ async fn take_settings(source: &Source<'_>, cut: &Cut) -> Result<(), Problem> {
             "leaving out the primary's tokens, which a stopped archive cannot vouch for"
         );
         theirs.tokens.clear();
+        theirs.issuers.clear();
     }
     if shell.current_view().await?.is_standby() {
         tokens::make_way_for(&*shell.store, &theirs).await;
     }
+    issuers::inherit(&*shell.store, &theirs).await?;
     tokens::add_restored(&*shell.store, &theirs.tokens, None).await
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use leaseflow_archive::{Archive, Error, Moment};
 use leaseflow_promotion::{Showing, consent_needed};
 use leaseflow_protocol::IdWindow;
-use leaseflow_protocol::access::{TokenHash, wrong_or_revoked};
+use leaseflow_protocol::access::{TokenHash, TokenList, wrong_or_revoked};
 use leaseflow_protocol::archive::{ArchiveRequest, Progress};
 use leaseflow_protocol::load::{Load, LoadStage, LoadStep};
 use leaseflow_protocol::membership::View;
@@ -139,11 +139,14 @@ async fn latest_of(url: &str, own: IdWindow) -> Result<Followed, Error> {
 }
 
 /// Fails if a promotion could bring a token of this name, which has just been revoked here.
-pub(crate) async fn check_stays_revoked(shell: &Shell, name: &str) -> Result<(), Problem> {
+pub(crate) async fn check_stays_revoked(
+    shell: &Shell,
+    lacks_it: impl Fn(&TokenList) -> bool,
+) -> Result<(), Problem> {
     let view = shell.standing.borrow().view.clone();
     let Some((_, followed)) = followed(&view).filter(|_| view.is_standby()) else { return Ok(()) };
     let theirs = async { Archive::open_as(&followed.url, &followed.owner).await?.tokens().await };
-    if theirs.await.is_ok_and(|theirs| theirs.tokens.iter().all(|(_, it)| it.name != name)) {
+    if theirs.await.is_ok_and(|theirs| lacks_it(&theirs)) {
         return Ok(());
     }
     Err(refusal(PRIMARYS_TOKEN))

@@ -2,6 +2,7 @@
 
 mod archive;
 mod archive_copies;
+mod audit;
 mod batch;
 mod cluster;
 mod deadlines;

@@ -68,7 +68,7 @@ impl Http {
         let mut headers = format!("host: {address}\r\ncontent-type: application/json\r\n");
         let mut tls = None;
         if url.scheme() == "https" {
-            let Credentials { token, ca, tls_dir } = credentials;
+            let Credentials { token, ca, tls_dir, .. } = credentials;
             let config = leaseflow_net::tls::client_config(ca.as_deref(), tls_dir.as_deref())?;
             let name = host.trim_matches(['[', ']']).to_owned().try_into()?;
             tls = Some((Arc::new(config).into(), name));

@@ -81,7 +81,7 @@ impl<'a> Guests<'a> {
 
     async fn visit(&self, host: &Client, admin: &Credentials, number: usize) -> Result<()> {
         let name = format!("guest-{number}");
-        let spec = TokenSpec { name: name.clone(), scopes: vec![Scope::RunAny, Scope::Read] };
+        let spec = TokenSpec::new(&name, vec![Scope::RunAny, Scope::Read]);
         let Ok(token) = host.create_token(&spec).await else {
             sleep(RETRY_PAUSE_MAX).await;
             return Ok(());
@@ -141,7 +141,7 @@ async fn keep_calling(
     bail!("{name} was served at {url} after its revocation had returned")
 }
 
-async fn revoke(host: &Client, name: &str) {
+pub(super) async fn revoke(host: &Client, name: &str) {
     for places in 0.. {
         match host.shifted(places).revoke_token(name).await {
             // An earlier try took it off the list. This one has waited for the workers all the same.

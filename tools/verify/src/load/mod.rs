@@ -11,7 +11,9 @@ mod follower;
 mod guests;
 mod posts;
 mod readout;
+mod rotation;
 pub(crate) mod values;
+mod visitors;
 mod watchers;
 
 use std::sync::Arc;
@@ -33,6 +35,8 @@ pub(crate) use self::deadlines::Deadlines;
 pub(crate) use self::follower::Follower;
 pub(crate) use self::guests::Guests;
 pub(crate) use self::posts::Posts;
+pub(crate) use self::rotation::keep_rotating;
+pub(crate) use self::visitors::Visitors;
 pub(crate) use self::watchers::Watchers;
 use crate::history::{Mirror, Purpose, Recorder, Request};
 use crate::workload::{BANK_COUNT, HOT_KEYS, Job, Manner, Mix, Number, Step, Task};

@@ -14,13 +14,20 @@ use crate::harness::{Api, Reply, TestCluster, eventually};
 const DESCRIPTION: &str = include_str!("../../../../../docs/openapi.yaml");
 const WRONG: &str = "leaseflow_0123456789abcdef";
 /// A token's scopes, and each `x-scope` that it meets.
-const TOKENS: [(&str, &[&str]); 12] = [
+const TOKENS: [(&str, &[&str]); 15] = [
     ("monitor", &["any", "monitor"]),
-    ("read", &["any", "monitor", "read"]),
+    ("read", &["any", "monitor", "read", "read:{key}", "read:{prefix}"]),
+    // The key that is asked for is `example`, and so is the prefix.
+    ("read:example", &["any", "read:{key}", "read:{prefix}"]),
+    ("read:example0,read:exampld,read:xample", &["any"]),
+    ("run,read:exam", &["any", "run:{name}", "read:{key}", "read:{prefix}"]),
     ("run:other", &["any"]),
     ("run:example", &["any", "run:{name}"]),
     ("run", &["any", "run:{name}"]),
-    ("run,read", &["any", "monitor", "read", "run:{name}", "run,read"]),
+    (
+        "run,read",
+        &["any", "monitor", "read", "read:{key}", "read:{prefix}", "run:{name}", "run,read"],
+    ),
     ("consume:other", &["any"]),
     ("consume:example", &["any", "consume:{topic}"]),
     ("consume", &["any", "consume:{topic}"]),
@@ -32,6 +39,8 @@ const TOKENS: [(&str, &[&str]); 12] = [
             "any",
             "monitor",
             "read",
+            "read:{key}",
+            "read:{prefix}",
             "run:{name}",
             "run,read",
             "consume:{topic}",
@@ -59,7 +68,9 @@ fn worker_calls() -> Vec<Call> {
             path = line.trim_matches([' ', ':']).split('/').map(fill).collect::<Vec<_>>().join("/");
             path += if path.starts_with("/v1/by-name/") { "?name=example" } else { "" };
         } else if let Some(scope) = line.strip_prefix("      x-scope: ") {
-            calls.last_mut().unwrap().scope = Some(scope);
+            let call = calls.last_mut().unwrap();
+            call.scope = Some(scope);
+            call.path += if scope == "read:{prefix}" { "?prefix=example" } else { "" };
         } else if line == "      security: []" {
             calls.last_mut().unwrap().scope = None;
         } else if let Some(method) = line.strip_prefix("    ").and_then(|it| it.strip_suffix(':'))

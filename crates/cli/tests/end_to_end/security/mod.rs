@@ -1,10 +1,14 @@
 //! What a secured cluster turns away, and what even an open one does.
 
+mod audit;
 mod data;
 mod endpoints;
+mod expiring;
 mod held;
 mod ports;
+mod prefixes;
 mod restoring;
+mod sign_on;
 mod standby;
 mod tokens;
 
@@ -45,6 +49,37 @@ impl Secured {
         let dir = self.cluster.operator_dir().display().to_string();
         let flags = ["--url", self.url("worker-0"), "--tls-dir", &dir];
         leaseflow(&self.place.path(""), &[arguments, &flags].concat())
+    }
+
+    /// Runs a command at `worker-1`, with no credential but what `flags` give.
+    fn command(&self, flags: &[&str], arguments: &[&str]) -> Finished {
+        self.command_at("worker-1", flags, arguments)
+    }
+
+    fn command_at(&self, node: &str, flags: &[&str], arguments: &[&str]) -> Finished {
+        let ca = self.cluster.credentials().ca.unwrap().display().to_string();
+        let common = ["--url", self.url(node), "--ca", &ca];
+        leaseflow(&self.place.path(""), &[arguments, &common, flags].concat())
+    }
+
+    /// With a credential that allows everything.
+    fn admin(&self) -> Api {
+        self.api("worker-0", self.cluster.credentials().token.as_deref())
+    }
+
+    /// Replaces a file in one step.
+    fn replace(&self, name: &str, text: &str) {
+        fs::rename(self.place.write("next", text), self.place.path(name)).unwrap();
+    }
+
+    async fn client_by_file(&self, name: &str) -> Client {
+        let token_file = Some(self.place.path(name).into_os_string().into());
+        let credentials = Credentials { token_file, ..self.credentials(None) };
+        let connecting =
+            async || Client::connect_with(self.cluster.worker_urls(), &credentials).await.ok();
+        crate::harness::eventually("a client", connecting)
+            .await
+            .with_timeout(crate::harness::PATIENCE)
     }
 
     fn token(&self, name: &str, scopes: &str) -> String {

@@ -9,12 +9,12 @@ use super::Secured;
 use crate::harness::{BINARY, Place, eventually, leaseflow};
 
 impl Secured {
-    async fn small(place: Place, name: &str) -> Self {
+    pub(super) async fn small(place: Place, name: &str) -> Self {
         let spec = Spec::new(BINARY, place.path(name), 1, 1, place.base_port);
         Self::of(spec, place).await
     }
 
-    async fn replaced_by(self, name: &str) -> Self {
+    pub(super) async fn replaced_by(self, name: &str) -> Self {
         drop(self.cluster);
         Self::small(self.place, name).await
     }

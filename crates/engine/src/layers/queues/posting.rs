@@ -4,6 +4,7 @@
 
 use std::sync::Once;
 
+use leaseflow_protocol::audit::{AUDIT_RECORD, AUDIT_TOPIC};
 use leaseflow_protocol::id::{
     PLACEHOLDER, Posted, encode_date, is_pinned, pinned, placeholder, posted, split_date,
     waiting_timer,
@@ -168,6 +169,18 @@ impl<'a> Posting<'a> {
         };
         push(&mut self.events, &Post::Message { queue: topic, due_ms: 0, body });
         Ok(())
+    }
+
+    /// Adds an event of the audit log to the writes. Says whether there was room.
+    pub(crate) fn audit(
+        mut self,
+        transaction: &mut Transaction<'_>,
+        tenure: Tenure,
+        event: Value,
+    ) -> Result<bool, Stop> {
+        self.emit(transaction, AUDIT_RECORD, event.clone())?;
+        self.emit(transaction, AUDIT_TOPIC, event)?;
+        self.finish(transaction, tenure)
     }
 
     /// Its id is the name that its outcome would be stored under.

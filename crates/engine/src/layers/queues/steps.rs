@@ -55,6 +55,8 @@ pub(crate) enum QueueStep {
     /// Ends at `until_ms` the leases of those events that have had just so many `deliveries`.
     /// → [`Opened`](super::chunks::Opened)
     Lease { queue: String, messages: ByChunk, deliveries: u16, until_ms: u64 },
+    /// Posts an event to the audit log. It needs its tenure, so its caller performs it. → `()`
+    Audit(Value),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -65,7 +67,6 @@ pub(crate) struct Taken {
 }
 
 impl QueueStep {
-    #[cfg(test)]
     pub(crate) fn encode(&self) -> Value {
         encode(self)
     }
@@ -96,6 +97,7 @@ impl QueueStep {
                 chunks.chain(timer_keys.iter().cloned()).collect()
             }
             Self::Identify(ids) => ids.iter().map(|(id, _)| Key::id(id)).collect(),
+            Self::Audit(_) => Vec::new(),
         }
     }
 
@@ -114,6 +116,7 @@ impl QueueStep {
             lease_ms + if queue == TIMERS { now_ms.max(store_ms) } else { now_ms }
         };
         Ok(match self {
+            Self::Audit(_) => unreachable!("it is posted as a workflow's events are"),
             Self::Sort(ask) => encode(&sort(keys, names, &ask)?),
             Self::Link { queue, tenure, offer } => {
                 encode(&change_index(keys, names, &queue, |_, index| {

@@ -76,8 +76,8 @@ fn any_versioned_request(meta: &Meta, draw: &mut impl FnMut(u64) -> u64) -> Meta
             MetaRequest::SetIdWindow { window, revision: view.revision, by }
         }
         _ => {
-            let tokens = vec![(hash, TokenSpec { name: "a".into(), scopes: vec![Scope::Admin] })];
-            MetaRequest::ReplaceTokens(TokenList { revision: view.tokens_revision, tokens })
+            let tokens = vec![(hash, TokenSpec::new("a", vec![Scope::Admin]))];
+            MetaRequest::ReplaceTokens(TokenList::new(view.tokens_revision, tokens))
         }
     }
 }

@@ -184,6 +184,9 @@ impl<'a> FastPath<'a> {
             call.authorization,
             needs::to_run(call.path),
         )?;
+        if rights.audits_reads() {
+            return None;
+        }
         self.connection.note_call(&caller);
         let reservation = self.shell.memory.reserve(call.arguments.len()).ok()?;
         let (sender, answer) = oneshot::channel();
