@@ -31,9 +31,13 @@ final class Cluster {
     if (!Text.isVisibleAscii(config.token)) {
       throw new IllegalArgumentException(
           "a token is made of visible ASCII characters, with no line break");
+    } else if (!config.token.isEmpty() && config.tokenFile != null) {
+      throw new IllegalArgumentException(
+          "set LEASEFLOW_TOKEN or LEASEFLOW_TOKEN_FILE, and not both");
     } else if (config.urls.isEmpty()) {
       throw new IllegalArgumentException("give the URL of at least one worker");
     }
+    TokenFile file = config.tokenFile == null ? null : new TokenFile(config.tokenFile);
     SSLContext tls = Trust.context(config.caFile);
     // HTTP/2 is not served, and the JDK would ask for it on each connection.
     HttpClient http =
@@ -42,10 +46,7 @@ final class Cluster {
             .proxy(HttpClient.Builder.NO_PROXY)
             .sslContext(tls)
             .build();
-    workers =
-        config.urls.stream()
-            .map(url -> new Worker(url, http, tls, config.token, config.isBatching))
-            .toList();
+    workers = config.urls.stream().map(url -> new Worker(url, http, tls, config, file)).toList();
     routes = new Routes(workers);
     codec = config.codec;
     timeoutMs = config.timeout.toMillis();

@@ -14,6 +14,7 @@ public final class Config {
 
   List<String> urls = List.of(variable("LEASEFLOW_URL").orElse(URL_DEFAULT).split(",", -1));
   String token = variable("LEASEFLOW_TOKEN").orElse("");
+  Path tokenFile = variable("LEASEFLOW_TOKEN_FILE").map(Path::of).orElse(null);
   Path caFile = variable("LEASEFLOW_CA").map(Path::of).orElse(null);
   Duration timeout = Duration.ofSeconds(10);
   boolean isBatching = true;
@@ -35,6 +36,17 @@ public final class Config {
   /** A bearer token, which is sent only to https URLs. The default is {@code LEASEFLOW_TOKEN}. */
   public Config token(String token) {
     this.token = Objects.requireNonNull(token);
+    tokenFile = null;
+    return this;
+  }
+
+  /**
+   * In place of a token: a file with one, or with an issuer's JWT to exchange for one. It is read
+   * again when it changes. The default is {@code LEASEFLOW_TOKEN_FILE}.
+   */
+  public Config tokenFile(Path tokenFile) {
+    this.tokenFile = Objects.requireNonNull(tokenFile);
+    token = "";
     return this;
   }
 

@@ -41,6 +41,9 @@ final class Connection {
   private static final int HEAD_BYTES_MAX = 64 << 10;
   private static final int BUFFER_BYTES = 128 << 10;
 
+  /** The one that opened it, which it keeps. */
+  final String token;
+
   /** Beneath any TLS, whose own closing could block. */
   private final Socket socket;
 
@@ -52,15 +55,15 @@ final class Connection {
   private long nextNumber;
   private ByteBuffer unsent = newBuffer(BUFFER_BYTES);
 
-  private Connection(Socket socket) {
+  private Connection(Socket socket, String token) {
+    this.token = token;
     this.socket = socket;
   }
 
   /** Blocks for the timeout at most. */
-  static Connection open(URI url, Map<String, String> headers, SSLContext tls, int timeoutMs)
-      throws IOException {
+  static Connection open(URI url, String token, SSLContext tls, int timeoutMs) throws IOException {
     Socket socket = new Socket();
-    Connection connection = new Connection(socket);
+    Connection connection = new Connection(socket, token);
     ScheduledFuture<?> limit =
         Time.after(timeoutMs, () -> connection.close(new TimeoutException()));
     try {
@@ -72,7 +75,8 @@ final class Connection {
       StringBuilder head = new StringBuilder("GET " + url.getRawPath() + " HTTP/1.1\r\n");
       head.append("Host: " + url.getRawAuthority() + "\r\nConnection: upgrade\r\n");
       head.append("Upgrade: " + Frames.UPGRADE + "\r\n");
-      headers.forEach((name, value) -> head.append(name + ": " + value + "\r\n"));
+      Exchange.headers("/v1/batch", "*/*", token)
+          .forEach((name, value) -> head.append(name + ": " + value + "\r\n"));
       OutputStream out = stream.getOutputStream();
       out.write(head.append("\r\n").toString().getBytes(ISO_8859_1));
       var in = new DataInputStream(new BufferedInputStream(stream.getInputStream(), BUFFER_BYTES));

@@ -171,6 +171,7 @@ final class Exchange {
         case LIST -> parsed.body.path("keys").isArray();
         case RECEIVE -> parsed.body.path("events").isArray();
         case WATCH -> parsed.body.path("digest").isTextual();
+        case EXCHANGE -> parsed.body.path("token").isTextual();
         case CHANGES, GREET -> false;
         case RUN, OUTCOME, CANCEL -> parsed.status.equals("committed") && parsed.json != null;
         case ACK, LEASE, RELEASE -> parsed.status.equals("committed");

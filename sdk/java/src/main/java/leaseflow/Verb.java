@@ -15,6 +15,7 @@ enum Verb {
   LEASE("POST", "topics", "/lease"),
   RELEASE("POST", "topics", "/release"),
   CHANGES("GET", "changes", null),
+  EXCHANGE("POST", "tokens/exchange", null),
   GREET("GET", "", null);
 
   /** A name in which no proxy finds anything to tidy. */

@@ -7,6 +7,7 @@ import java.net.URISyntaxException;
 import java.net.http.HttpClient;
 import java.net.http.HttpTimeoutException;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,10 @@ import javax.net.ssl.SSLContext;
  */
 final class Worker {
   private static final int GREETING_MS = 2000;
+
+  /** Longer than a worker waits for an issuer. */
+  private static final long EXCHANGE_MS = 8000;
+
   private static final long UPGRADE_PAUSE_MS = 1000;
   private static final CompletableFuture<Void> NO_WAIT = CompletableFuture.completedFuture(null);
 
@@ -37,7 +42,8 @@ final class Worker {
 
   private final HttpClient http;
   private final SSLContext tls;
-  private final String token;
+  private final String fixedToken;
+  private final TokenFile tokenFile;
   private final boolean isBatching;
   private volatile Connection connection;
 
@@ -49,13 +55,14 @@ final class Worker {
   /** Set while the last upgrade has failed: when to try another. */
   private long retryMs;
 
-  Worker(String address, HttpClient http, SSLContext tls, String token, boolean isBatching) {
+  Worker(String address, HttpClient http, SSLContext tls, Config config, TokenFile file) {
     this.url = root(address);
     this.http = http;
     this.tls = tls;
     // Only a secured worker takes a token, so one sent in the clear could only be stolen.
-    this.token = url.startsWith("https:") ? token : "";
-    this.isBatching = isBatching;
+    fixedToken = url.startsWith("https:") ? config.token : "";
+    tokenFile = url.startsWith("https:") ? file : null;
+    isBatching = config.isBatching;
   }
 
   private static String root(String address) {
@@ -93,6 +100,26 @@ final class Worker {
                       : CompletableFuture.completedFuture(failure));
     }
     long endMs = Math.min(Time.nowMs() + patienceMs, deadlineMs);
+    if (tokenFile == null) {
+      return attemptGreeted(request, endMs, deadlineMs, mayLeave);
+    }
+    return tokenFile.attempt(
+        this, endMs, () -> attemptGreeted(request, endMs, deadlineMs, mayLeave));
+  }
+
+  /** Asks for a token in return for a JWT. The answer has a body only if the worker gave it. */
+  CompletableFuture<Answer> exchange(String jwt) {
+    Request request = Request.of(Verb.EXCHANGE, "", Map.of("jwt", jwt));
+    return Exchange.send(http, url, "", request, EXCHANGE_MS, EXCHANGE_MS)
+        .exceptionally(failure -> silence(cause(failure), false));
+  }
+
+  private String token() {
+    return tokenFile == null ? fixedToken : tokenFile.token();
+  }
+
+  private CompletableFuture<Answer> attemptGreeted(
+      Request request, long endMs, long deadlineMs, BooleanSupplier mayLeave) {
     if (!Frames.fits(request)) {
       return send(request, null, endMs, deadlineMs, mayLeave);
     } else if (isConnected() || !isBatching) {
@@ -113,7 +140,7 @@ final class Worker {
     if (call != null) {
       return call.exceptionally(failure -> silence(cause(failure), true));
     }
-    return Exchange.send(http, url, token, request, endMs - nowMs, latestEndMs - nowMs)
+    return Exchange.send(http, url, token(), request, endMs - nowMs, latestEndMs - nowMs)
         .exceptionally(
             failure ->
                 silence(
@@ -128,7 +155,7 @@ final class Worker {
   private synchronized CompletableFuture<Answer> greet() {
     if (greeting == null || greeting.isDone()) {
       greeting =
-          Exchange.send(http, url, token, Request.of(Verb.GREET, ""), GREETING_MS, GREETING_MS)
+          Exchange.send(http, url, token(), Request.of(Verb.GREET, ""), GREETING_MS, GREETING_MS)
               .handle(
                   (answer, failure) -> {
                     if (failure == null && answer.status.equals("refused")) {
@@ -144,8 +171,12 @@ final class Worker {
     return greeting;
   }
 
+  /** It closes a connection whose token has been replaced. */
   boolean isConnected() {
     Connection current = connection;
+    if (current != null && current.isOpen() && !current.token.equals(token())) {
+      current.close(new IOException("its token was replaced"));
+    }
     return current != null && current.isOpen();
   }
 
@@ -153,7 +184,7 @@ final class Worker {
   synchronized CompletableFuture<Void> connect() {
     if (isBatching
         && !isClosed
-        && !isConnected()
+        && (connection == null || !connection.isOpen())
         && upgrading.isDone()
         && Time.nowMs() >= retryMs) {
       upgrading =
@@ -164,8 +195,7 @@ final class Worker {
 
   private void upgrade() {
     try {
-      var headers = Exchange.headers("/v1/batch", "*/*", token);
-      Connection opened = Connection.open(URI.create(url + "/v1/batch"), headers, tls, GREETING_MS);
+      Connection opened = Connection.open(URI.create(url + "/v1/batch"), token(), tls, GREETING_MS);
       boolean isLate;
       synchronized (this) {
         retryMs = 0;
