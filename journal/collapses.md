@@ -155,3 +155,17 @@ There was time for seven of the ten long runs that we wanted, and none with the 
 - The benchmark does not tell a request that was refused to the end from one that heard nothing.
 - One `steady` run in ten had a second with a p99 of 1.3 s. It passed by itself, and its cause is not known.
 - Nothing here was run on many machines.
+
+## The engine's thread
+
+One run each of `steady` at 100,000, which is 17,000 for each worker:
+
+| The engine leaves the network's thread at | Workers' µs | Store's | p99 ms |
+|---|---|---|---|
+| 0.45 cores in any 20 ms | 68.4 | 71.7 | 7.3 |
+| The same, with one sender | 69.3 | 71.4 | 7.6 |
+| 0.65 in any 20 ms | 52.7 | 66.8 | 7.1 |
+| That, or a mean of 0.38 over 400 ms | 70.7 | 73.1 | 8.4 |
+
+So the lower threshold cost a third more CPU and bought nothing at this rate, and the senders were not to blame. Our first mean was too low, since we had left out intake's work.
+It is now 0.5. A lone worker on a busy machine then kept one thread at 17,000 a second, for 52 µs against 61, and had two at 25,000, where [one is full](full-machine.md#what-is-full).

@@ -34,8 +34,10 @@ use crate::threads::tasks::Tasks;
 
 /// Short, so that a spike is offloaded before it has built a long queue.
 const WINDOW: Duration = Duration::from_millis(20);
-/// The network's own work adds about two thirds to this, on the same thread.
-const INLINE_CORES_MAX: f32 = 0.45;
+/// The network's own work adds about two thirds to this, on the same thread. It is judged over
+/// about this time, since single windows vary by half, and a second thread costs a third more CPU.
+const INLINE_CORES_MAX: f32 = 0.5;
+const INLINE_MEMORY: Duration = Duration::from_millis(400);
 const ENGINE_CORES_MAX: f32 = 0.65;
 const INTAKE_CORES_MAX: f32 = 0.5;
 /// Handing runs over adds about this share to the engine's own work, so lighter ones stay with it.
@@ -143,11 +145,17 @@ struct Policy {
     until: [Instant; 3],
     window_began: Instant,
     window_work: [Duration; 3],
+    mean_cores: f32,
 }
 
 impl Policy {
     fn new(now: Instant) -> Self {
-        Self { until: [now; 3], window_began: now, window_work: Default::default() }
+        Self {
+            until: [now; 3],
+            window_began: now,
+            window_work: Default::default(),
+            mean_cores: 0.0,
+        }
     }
 
     fn record(&mut self, now: Instant, stage: Stage, work: Duration, may_stall: bool) {
@@ -161,8 +169,11 @@ impl Policy {
         let window = now.saturating_duration_since(self.window_began);
         if window >= WINDOW {
             let [engine, intake, runs] = self.window_work.map(|work| work.div_duration_f32(window));
+            let cores = engine + intake + runs;
+            self.mean_cores +=
+                (cores - self.mean_cores) * window.div_duration_f32(INLINE_MEMORY).min(1.0);
             let are_busy = [
-                engine + intake + runs > INLINE_CORES_MAX,
+                cores > ENGINE_CORES_MAX || self.mean_cores > INLINE_CORES_MAX,
                 intake > INTAKE_CORES_MAX,
                 engine + runs > ENGINE_CORES_MAX && runs > HANDOVER_SHARE * engine,
             ];
@@ -194,7 +205,12 @@ mod tests {
         assert!(is_on_after(WINDOW / 2, 1.0));
         assert!(is_on_after(BUSY_HOLD / 2, 0.1));
         assert!(!is_on_after(BUSY_HOLD / 2, 0.1));
-        assert!(is_on_after(WINDOW, 0.6), "with the network's own work, that is a full thread");
+        let mut uneven = [0.6, 0.2, 0.2].into_iter().cycle().take(300);
+        assert!(!uneven.any(|cores| is_on_after(WINDOW, cores)), "one thread is enough for that");
+        assert!(
+            (0..25).any(|_| is_on_after(WINDOW, 0.6)),
+            "with the network's own work, that is a full thread"
+        );
     }
 
     #[test]
