@@ -227,6 +227,7 @@ impl Supervisor {
             log_retained_bytes: self.config.log_retained_bytes,
             buffer_bytes_max: self.config.buffer_bytes_max(),
             checkpoint_turn: tokio::sync::Semaphore::new(1),
+            snapshot_turn: Default::default(),
             hand_backs: Default::default(),
             cache_budget: CacheBudget::new(self.config.row_cache_bytes(), self.config.shape),
             runtimes: runtimes.each_ref().map(handles),

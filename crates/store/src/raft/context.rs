@@ -37,6 +37,8 @@ pub struct Context {
     pub cache_budget: Arc<CacheBudget>,
     /// Its one permit is held by a replica that is making a checkpoint.
     pub checkpoint_turn: tokio::sync::Semaphore,
+    /// Held by the record group that is receiving a snapshot.
+    pub snapshot_turn: Mutex<()>,
     /// By tier, and dealt out to its groups. All that a group does stays on one.
     pub runtimes: [Vec<Handle>; 2],
     /// Dealt out to the connections for claims, which so never wait for an entry to be applied.

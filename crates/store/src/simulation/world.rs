@@ -193,6 +193,7 @@ impl World {
                 log_retained_bytes,
                 buffer_bytes_max: log_retained_bytes as usize / 2,
                 checkpoint_turn: tokio::sync::Semaphore::new(1),
+                snapshot_turn: Default::default(),
                 hand_backs: Default::default(),
                 cache_budget: CacheBudget::new(16 << 10, identity.shape),
                 runtimes: Default::default(),

@@ -197,7 +197,7 @@ impl RaftNetworkV2<Types> for Peer {
             self.open_pipeline().await?;
             let connection = self.dial(Service::Snapshot).await?;
             let _keeping_log = self.peers.transfers.begin(&snapshot);
-            snapshot::send(connection, vote, snapshot).await
+            snapshot::send(connection, vote, snapshot, &self.peers.log).await
         };
         tokio::select! {
             biased;

@@ -3,25 +3,31 @@
 //! The rows are streamed in chunks into a staged table, so neither end holds more
 //! than a chunk in memory, and a transfer that breaks off changes nothing. The
 //! receiver keeps saying that it is getting on, and each end gives up only on silence.
+//!
+//! While the group is busy the rows are paced, since they share its leader's thread, disk and link.
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{io, mem};
 
 use leaseflow_protocol::Value;
 use leaseflow_protocol::compat::split_stamp;
+use tokio::time::{Instant, sleep_until};
 
 use super::Peers;
 use super::validator::{Validator, check_term};
 use crate::consensus::Vote;
 use crate::net::{Connection, within};
 use crate::raft::Raft;
+use crate::raft::log::Log;
 use crate::state_machine::{Contents, Saved, Snapshot};
 use crate::storage::table::changes::Change;
 use crate::storage::{Cursor, Table};
 use crate::threads::blocking;
 
 const CHUNK_BYTES: usize = 1 << 20;
+/// While the log grows, which makes 64 MiB a second.
+const CHUNK_INTERVAL_MIN: Duration = Duration::from_micros(15_625);
 const SILENCE_MAX: Duration = Duration::from_secs(5);
 
 /// Keys and values. An empty one ends the transfer.
@@ -31,23 +37,34 @@ type Notice = Option<Vote>;
 
 /// Returns the receiver's vote.
 pub(super) async fn send(
-    connection: Connection,
+    mut connection: Connection,
     vote: Vote,
     snapshot: Snapshot,
+    log: &Log,
 ) -> io::Result<Vote> {
     let Contents::Outgoing(mut rows, _) = snapshot.snapshot else {
         return Err(io::Error::other("only a replica's own snapshot can be sent"));
     };
+    // The receiver may be taking another, and nothing is read for it meanwhile.
+    let first = within(SILENCE_MAX, async {
+        connection.send(&vote).await?;
+        connection.receive::<Notice>().await
+    });
+    first.await?;
     let Connection { mut reader, mut writer, .. } = connection;
     let sending = async {
-        writer.push(&vote);
+        let mut end = log.header().last;
         loop {
+            let next_at = Instant::now() + CHUNK_INTERVAL_MIN;
             let chunk;
             (chunk, rows) = blocking(move || Ok((next_chunk(&mut rows)?, rows))).await?;
             writer.push(&chunk);
             writer.flush().await?;
             if chunk.is_empty() {
                 return Ok(());
+            }
+            if mem::replace(&mut end, log.header().last) != end {
+                sleep_until(next_at).await;
             }
         }
     };
@@ -78,6 +95,7 @@ pub(crate) async fn receive(
     raft: &Raft,
     peers: &Peers,
     validator: Validator,
+    mut may_go_on: impl FnMut() -> io::Result<()>,
 ) -> io::Result<()> {
     let vote: Vote = within(SILENCE_MAX, connection.receive()).await?;
     loop {
@@ -92,6 +110,7 @@ pub(crate) async fn receive(
         if !chunk.is_sorted_by(|(before, _), (after, _)| before < after) {
             return Err(io::Error::other("a snapshot's rows are out of order"));
         }
+        may_go_on()?;
         let table = staged.clone();
         blocking(move || {
             table.write(&mut chunk.iter().map(|(key, row)| (&**key, Change::Put(row))))

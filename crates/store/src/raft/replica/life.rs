@@ -17,11 +17,10 @@ use crate::consensus::{Types, Vote, epoch_of};
 use crate::health::detector::Crossings;
 use crate::net::{Connection, Service};
 use crate::raft::Raft;
+use crate::raft::peer::append;
 use crate::raft::peer::validator::Validator;
-use crate::raft::peer::{append, snapshot};
 use crate::rollback::excerpt;
 use crate::rollback::log_check::Extent;
-use crate::threads::blocking;
 
 const RETURN_CHECK_INTERVAL: Duration = Duration::from_millis(40);
 
@@ -170,16 +169,6 @@ impl Replica {
         }
     }
 
-    async fn receive_snapshot(&self, caller: Connection, raft: &Raft) -> io::Result<()> {
-        self.prepare_to_follow(raft).await?;
-        let _alone = self.receiving_snapshot.try_lock().map_err(io::Error::other)?;
-        let (disk, group) = (self.context.disk.clone(), self.group);
-        let staged = blocking(move || disk.stage_table(group)).await?;
-        snapshot::receive(caller, staged, raft, &self.peers, self.validator(raft)).await?;
-        self.context.metrics.snapshots_installed.inc();
-        Ok(())
-    }
-
     async fn hear_candidate(&self, caller: &mut Connection) -> io::Result<VoteRequest<Types>> {
         let request: VoteRequest<Types> = caller.receive().await?;
         let Vote { leader_id, committed } = request.vote;
@@ -201,7 +190,7 @@ impl Replica {
         &self.context.directory.detector.crossings
     }
 
-    fn validator(&self, raft: &Raft) -> Validator {
+    pub(super) fn validator(&self, raft: &Raft) -> Validator {
         let (others, fork) = (self.context.other_nodes(), self.peers.fork.clone());
         let (log, ignored) = (self.log.clone(), self.failover.ignored_leader.clone());
         let directory = self.context.directory.clone();

@@ -6,6 +6,7 @@ mod leading;
 mod life;
 pub(crate) mod proposer;
 mod requests;
+mod snapshots;
 mod status;
 mod submissions;
 mod upkeep;
@@ -64,7 +65,8 @@ pub(crate) struct Replica {
     upkeep_wanted: Notify,
     /// Told again and again, for as long as the placement map has the group elsewhere.
     moved_away: Notify,
-    receiving_snapshot: tokio::sync::Mutex<()>,
+    /// Holds when one was last given up for want of room.
+    receiving_snapshot: tokio::sync::Mutex<Option<tokio::time::Instant>>,
     pub failover: Failover,
     pub handovers: Handovers,
 }
