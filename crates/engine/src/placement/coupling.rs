@@ -6,13 +6,24 @@
 //!
 //! Such a key is *coupled*: most of its workflows have a hot key that was last led by another, or wait for
 //! another worker's key. It is not shed for load, and goes to where its work comes from, however busy that is.
+//!
+//! The same test says whether a value is *dense*: whether its followers would be coupled if it were split,
+//! and so led them no more. A city of a few busy drivers and promos is. Whole, it keeps them all at one
+//! worker. Split, each ride would have to fetch a driver that another worker is using. So it stays whole.
 
 use leaseflow_protocol::Key;
 
 use super::directory::{Placement, Resident};
 use super::usage::Weight;
 
+/// Each such run would wait a commit for its key, and hold up that key's other runs.
+const DENSE_SHARE_MIN: f32 = 1.0 / 16.0;
+
 impl Resident {
+    pub(super) fn is_dense(&self) -> bool {
+        self.dense_uses > DENSE_SHARE_MIN * self.uses_here
+    }
+
     pub(super) fn is_coupled(&self) -> bool {
         2.0 * self.coupled_uses > self.uses_here
     }
@@ -24,11 +35,18 @@ impl Placement {
         let Some((leader, _)) = keys.iter().max_by_key(|(_, weight)| *weight) else { return };
         let (hash, mut has_any_changed) = (leader.stable_hash(), false);
         let followers = keys.iter().map(|(key, _)| key).filter(|key| *key != leader);
+        let others = keys.iter().filter(|(key, _)| key != leader);
+        let deputy = others.max_by_key(|(_, weight)| *weight).map(|(key, _)| key.stable_hash());
+        let mut has_new_deputy = false;
         for key in followers.chain([leader]) {
             let Some(resident) = self.residents.get_mut(*key) else { continue };
             let has_changed = if key == leader { has_any_changed } else { resident.leader != hash };
-            if key != leader {
+            if key == leader {
+                resident.dense_uses += f32::from(has_new_deputy);
+            } else {
                 resident.record_following(1.0, self.reviewed_ms);
+                has_new_deputy |= resident.deputy.is_some() && resident.deputy != deputy;
+                resident.deputy = deputy;
             }
             resident.coupled_uses += f32::from(has_changed || has_asked);
             (resident.leader, has_any_changed) = (hash, has_any_changed || has_changed);

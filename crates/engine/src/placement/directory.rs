@@ -64,9 +64,12 @@ pub(super) struct Resident {
     pub(super) reason: Reason,
     /// The hash of the key that last [led](super::coupling) it, which may be its own.
     pub(super) leader: u64,
-    /// Its recent uses since it came, and those of them that show it to be coupled.
+    /// That of the key that would have led it, had its leader been split.
+    pub(super) deputy: Option<u64>,
+    /// Its recent uses since it came, and those of them that show it to be coupled, or dense.
     pub(super) uses_here: f32,
     pub(super) coupled_uses: f32,
+    pub(super) dense_uses: f32,
     /// Those that a hotter key led.
     pub(super) following_uses: f32,
 }
@@ -226,7 +229,7 @@ impl Placement {
             if counting.is_counted {
                 resident.usage.record_count();
             }
-            let is_crowd = self.loads.is_crowd(resident.usage.uses_per_second());
+            let is_crowd = resident.is_crowd(&self.loads);
             resident.splitting.record(split, counting, is_crowd, now_ms);
             resident.usage.is_spread_out = resident.splitting.is_spread_out();
         } else {
@@ -245,8 +248,10 @@ impl Placement {
                 is_shed: false,
                 reason,
                 leader: 0,
+                deputy: None,
                 uses_here: 0.0,
                 coupled_uses: 0.0,
+                dense_uses: 0.0,
                 following_uses: 0.0,
             };
             self.residents.entry(key.clone()).or_insert(resident);

@@ -11,6 +11,7 @@ use leaseflow_protocol::{Key, Space, Tag, Tenure};
 
 use super::directory::{Escrow, Notice, Placement, Resident};
 use super::heat::{Heat, per_second};
+use super::load::Loads;
 use super::usage::Usage;
 use crate::layers::counters::Owner;
 
@@ -22,6 +23,13 @@ const REGULAR_USES_MIN: f32 = 16.0;
 const OFTEN_LENT_MIN: f32 = 4.0;
 /// An escrow that is unused for this long is forgotten, and found again through its counter.
 const ESCROW_IDLE_MS_MAX: u64 = 60_000;
+
+impl Resident {
+    /// Whether it has more work than one worker should, and that work can be done apart.
+    pub(super) fn is_crowd(&self, loads: &Loads) -> bool {
+        loads.is_crowd(if self.is_dense() { 0.0 } else { self.usage.uses_per_second() })
+    }
+}
 
 impl Placement {
     /// What to gather for a declared key: our escrow, if it is a split counter from elsewhere.
@@ -44,13 +52,12 @@ impl Placement {
     /// Whether its regular users should have escrows, if it is a counter. And whether it is
     /// *crowded*, so that the same goes for a plain value.
     pub(crate) fn contention(&self, key: &Key, now_ms: u64) -> (bool, bool) {
-        let Some(Resident { usage, splitting, .. }) = self.residents.get(key) else {
+        let Some(resident @ Resident { usage, splitting, .. }) = self.residents.get(key) else {
             return (false, false);
         };
         let is_lent = self.is_often_lent(usage);
         let is_shared = is_lent || usage.spread() >= CONTENDED_WORKERS_MIN;
-        let is_crowded =
-            is_lent || splitting.is_spread_out() || self.loads.is_crowd(usage.uses_per_second());
+        let is_crowded = is_lent || splitting.is_spread_out() || resident.is_crowd(&self.loads);
         (usage.is_split() || is_shared && splitting.may_split(now_ms), is_crowded)
     }
 

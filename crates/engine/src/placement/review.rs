@@ -25,7 +25,8 @@ impl Resident {
     fn decay(&mut self, elapsed_ms: u64) -> bool {
         let factor = decay_factor(elapsed_ms);
         (self.uses_here, self.coupled_uses) = (self.uses_here * factor, self.coupled_uses * factor);
-        self.following_uses *= factor;
+        (self.following_uses, self.dense_uses) =
+            (self.following_uses * factor, self.dense_uses * factor);
         self.usage.decay(elapsed_ms)
     }
 

@@ -84,6 +84,20 @@ fn the_hot_keys_that_a_value_drew_to_its_home_leave_once_it_is_split() {
 }
 
 #[test]
+fn a_crowded_value_stays_whole_if_its_other_hot_keys_could_not_be_placed_apart() {
+    let mixed = [["fees", "ann", "spring"], ["fees", "bob", "spring"], ["fees", "bob", "fall"]];
+    let apart = [["fees", "ann", "spring"], ["fees", "bob", "fall"], ["fees", "cy", "winter"]];
+    let mixed = [&mixed[..], &[["fees", "ann", "fall"]]].concat();
+    for (rides, splits) in [(&mixed[..], 0), (&apart[..], 1)] {
+        let mut world = crowded_from(300);
+        let at = |worker| rides.iter().map(move |keys| (worker, "credit", &keys[..]));
+        let traffic: Vec<_> = [A, B, C].into_iter().flat_map(at).collect();
+        assert_eq!(drive(&mut world, 8, &traffic, Counter::Splits), splits);
+        assert_eq!(drive(&mut world, 2, &traffic, Counter::Handoffs), 0);
+    }
+}
+
+#[test]
 fn clients_that_send_all_of_a_crowded_values_work_to_its_home_are_told_not_to() {
     for (rate_min, is_told) in [(150, true), (5000, false)] {
         let mut world = crowded_from(rate_min);
