@@ -15,6 +15,8 @@ Older entries use older words, which [one entry](words.md) translates.
 - [Contended work](contention.md): ending a fight over keys by moving the work
 - [A backlog on a hot key](backlogs.md): lines, loans, and keys that are named after a number
 - [Collapses that feed themselves](collapses.md)
+- [A slow store node gives up its roles](slow-nodes.md)
+- [A store node that comes back](returning-nodes.md)
 - [One budget for what clients make a worker hold](budgets.md)
 - [Soft claims](soft-claims.md): one durable write for each settle, and [the fast path](fast-path.md) step by step
 - [Forecasts](new-keys.md), which soft claims replaced
@@ -22,6 +24,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [Watches](watches.md): following a query, on the leases of its keys
 - [Counters](counters.md): one key that outruns one thread
 - [Split values](split-values.md): escrows for plain `get` and `put`
+- [A dense city stays whole](dense-values.md)
 - [The hottest worker](hottest-worker.md): what limits it on many machines
 - [The whole target](whole-target.md): 300 workers and 2 billion keys in three zones
 - [Learned routes](learned-routes.md): skipping the hop

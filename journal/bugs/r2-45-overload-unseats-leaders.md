@@ -18,5 +18,7 @@ Only the first was measured by itself. The others were found on many machines, a
 
 **Cost.** With 16 workers or more for each gateway, a leader that is up to half a second slow stays. Leaders are uneven for longer after a fault. A replica's report has one new field, which the previous release ignores.
 
-**Tests.** `a_crowds_busy_leader_is_not_suspected_beside_idle_nodes_but_a_very_slow_one_is`, `a_node_that_is_slow_whenever_it_leads_is_tried_with_one_group_and_ever_less_often`, `a_leader_announces_its_epoch_again_once_it_grants`,
+The wide margin has since given way to [a bound on the number of slow nodes](../slow-nodes.md).
+
+**Tests.** `a_crowds_busy_successor_is_not_suspected_at_once_but_a_very_slow_one_is`, `a_node_that_is_slow_whenever_it_leads_is_tried_with_one_group_and_ever_less_often`, `a_leader_announces_its_epoch_again_once_it_grants`,
 `a_crowd_is_reported_once_its_resends_stop_coming_and_a_few_tenures_at_once` and `a_leader_that_hears_part_of_a_zone_return_waits_for_the_rest_but_not_for_ever`. [Collapses](../collapses.md) has the runs.

@@ -5,4 +5,4 @@ With 48 workers and no flag, so did one that lost a tenth of its packets.
 
 **Cause.** So that [an overload unseats no leader](r2-45-overload-unseats-leaders.md), the margin for lateness grows with the crowd. Workers know the crowd only by the interval that nodes ask for, which the flag overrides.
 
-**Open.** Nodes would have to send the number of their clients too, which changes the probes' format. Nothing has been tried. The fix that caused it stays, since a collapse is worse.
+**Fix.** The *number* of slow nodes is bounded, so a crowd's margin is now 40 ms for each millisecond of its interval. A leader that is less late than that still stays. [Slow nodes](../slow-nodes.md) has the rule. The test is `a_crowds_leader_that_is_200_ms_late_or_loses_packets_gives_way`.

@@ -23,6 +23,7 @@ pub(super) struct Zone {
 impl Client {
     /// For a worker in the zone that store nodes know by this name.
     pub fn in_zone(self, name: Option<String>) -> Self {
+        name.iter().for_each(|name| _ = self.router.zone.set(name.clone()));
         Self { zone: name.map(|name| Arc::new(Zone { name, begun: Mutex::default() })), ..self }
     }
 }

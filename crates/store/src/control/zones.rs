@@ -12,7 +12,7 @@ use super::placement::PlacementMap;
 use crate::shape::{Group, NodeIndex, Shape};
 
 impl PlacementMap {
-    fn zone_of_node(&self, node: NodeIndex) -> Option<&str> {
+    pub(crate) fn zone_of_node(&self, node: NodeIndex) -> Option<&str> {
         self.addresses.get(&node)?.zone.as_deref()
     }
 

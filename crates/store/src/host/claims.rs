@@ -26,7 +26,7 @@ use crate::net::{ClaimCall, Connection, Notice, PATIENCE_MAX};
 /// A connection is not read while so many of its keys are unanswered.
 const KEYS_AT_ONCE_MAX: usize = 2048;
 /// The longest that an outcome waits for the rest of its batch.
-const STRAGGLER_WAIT: Duration = Duration::from_millis(10);
+const STRAGGLER_WAIT: Duration = Duration::from_millis(1);
 const FLUSH_BYTES: usize = 256 << 10;
 const WRITE_STALL_MAX: Duration = Duration::from_secs(10);
 

@@ -32,6 +32,8 @@ pub(super) enum Harm {
     LosesAQuarter,
     /// By 50 to 100 ms.
     Delays,
+    /// One packet in ten waits up to 60 ms, as for a core.
+    Jitters,
     /// Everything takes so many milliseconds.
     Takes(u64),
     /// Each connection carries [`NARROW_BYTES_PER_SECOND`], however much its sender's machine takes.
@@ -125,6 +127,9 @@ fn delay(link: &(String, String), timeout: Duration) -> Duration {
             timeout * ((1 << losses) - 1)
         }
         Some(Harm::Delays) => Duration::from_millis(random.random_range(50..=100)),
+        Some(Harm::Jitters) => Duration::from_millis(
+            random.random_range(0..60) * u64::from(random.random_ratio(1, 10)),
+        ),
         Some(Harm::Takes(ms)) => Duration::from_millis(*ms),
         Some(Harm::Silent | Harm::Narrows | Harm::LosesLargePackets) | None => Duration::ZERO,
     })

@@ -28,7 +28,7 @@ const SEEDS: Range<u64> = 0..2;
 const NODES: Range<usize> = 0..3;
 pub(super) const CLIENTS: Range<usize> = 3..7;
 const CALL_INTERVAL: Duration = Duration::from_millis(50);
-const REACTION_MS: u64 = 3000;
+pub(super) const REACTION_MS: u64 = 3000;
 const FAULT_MS: u64 = 12_000;
 
 /// When each call was made, and how long it took with its retries, if it has ended.
@@ -267,7 +267,7 @@ fn claims_get_round_a_gateway_with_a_bad_link_to_its_client_or_to_the_leader() {
             loop {
                 let key = Key::user(&count.get().to_string());
                 let shard = client.layout().shard_of(&key);
-                let claim = RecordRequest::claim(Tenure(2), vec![key], Vec::new());
+                let claim = RecordRequest::claim(Tenure(3), vec![key], Vec::new());
                 let reply = client.call(Request::Records(shard, claim)).await;
                 count.set(count.get() + u64::from(reply.is_ok()));
             }

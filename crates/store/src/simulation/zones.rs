@@ -39,7 +39,7 @@ async fn begin(worker: &Client, address: usize, nonce: u64) -> (Tenure, View) {
     }
 }
 
-fn worker_in(zone: &str, client: &Client) -> Client {
+pub(super) fn worker_in(zone: &str, client: &Client) -> Client {
     client.clone().in_zone(Some(zone.into()))
 }
 

@@ -48,6 +48,8 @@ type KeyRanges = BTreeMap<Group, KeyRange>;
 pub(crate) struct Router {
     pub directory: Directory,
     pub runtime: Handle,
+    /// A worker's, in which it looks for a gateway.
+    pub(super) zone: OnceLock<String>,
     links: Links,
     search: Arc<Search>,
     /// Listings have their own, since a page is slow and a session is answered in order.
@@ -69,6 +71,7 @@ impl Router {
         Self {
             directory,
             runtime,
+            zone: OnceLock::new(),
             links,
             search,
             sessions,

@@ -27,10 +27,20 @@ pub(super) fn call_interval_ms(clients: usize, nodes: usize) -> u64 {
     (clients / (CLIENTS_PER_INTERVAL_MS * gateway_count(nodes))) as u64
 }
 
-/// One of the first few nodes that are fit, so that clients agree on those with no word between
-/// them. One that disagrees only costs packets.
-pub(crate) fn gateway_for<N: Copy>(tenure: u32, fit: &[N]) -> Option<N> {
-    Some(fit[(tenure as usize).checked_rem(gateway_count(fit.len()))?])
+/// One of the first few nodes that are fit and near, so that clients agree on those with no word
+/// between them. One that disagrees only costs packets. With none near, any that is fit will do.
+pub(crate) fn gateway_for<N: Copy>(
+    tenure: u32,
+    fit: &[N],
+    is_near: impl Fn(&N) -> bool,
+) -> Option<N> {
+    let near = Vec::from_iter(fit.iter().copied().filter(is_near));
+    let choice = if near.is_empty() { fit } else { &near };
+    let count = (gateway_count(fit.len()) * choice.len()).div_ceil(fit.len().max(1));
+    // A zone's tenures have only some residues, so they are dealt out by Fibonacci hashing.
+    choice
+        .get(((u64::from(tenure.wrapping_mul(0x9e37_79b9)) * count as u64) >> 32) as usize)
+        .copied()
 }
 
 impl Detector {
@@ -63,18 +73,30 @@ mod tests {
             let fit = Vec::from_iter((0..30).filter(|node| node % 3 < zones));
             let tenures = (1..=300).filter(|tenure| tenure % 10 % 3 < zones);
             assert_eq!(call_interval_ms(tenures.clone().count(), 30), interval_ms);
-            let shares = tenures.map(|tenure| gateway_for(tenure, &fit)).counts();
+            let shares = tenures.map(|tenure| gateway_for(tenure, &fit, |_| false)).counts();
             let (least, most) = shares.values().minmax().into_option().unwrap();
             assert!(shares.len() == GATEWAYS_MIN && 3 * least >= 2 * most, "{shares:?}");
         }
-        assert_eq!(gateway_for::<u16>(7, &[]), None);
+        assert_eq!(gateway_for::<u16>(7, &[], |_| true), None);
+    }
+
+    #[test]
+    fn each_zones_clients_share_its_own_gateways_evenly() {
+        let fit = Vec::from_iter(0..30);
+        for zone in 0..3 {
+            let tenures = (1..=300).filter(|tenure| tenure % 12 / 4 == zone);
+            let shares = tenures.map(|it| gateway_for(it, &fit, |node| node / 10 == zone)).counts();
+            let (least, most) = shares.values().minmax().into_option().unwrap();
+            assert!(shares.len() == GATEWAYS_MIN / 3 && 3 * least >= 2 * most, "{shares:?}");
+            assert!(shares.keys().all(|node| node.unwrap() / 10 == zone), "{shares:?}");
+        }
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_crowds_pauses_end_together() {
         let (detector, period) = (Detector::default(), Duration::from_millis(100));
         detector.fix_call_interval(Some(1));
-        detector.end_round();
+        detector.end_round(true);
         let ends = join_all((0..100).map(async |ms| {
             sleep(Duration::from_millis(ms)).await;
             let began = Instant::now();

@@ -1,8 +1,8 @@
 //! A failure detector for nodes that are up, but slow or out of reach for those who need them.
 //!
 //! Raft notices only a leader that its followers cannot hear. So every process, client or node,
-//! probes each store node ten times a second. A probe is *late* if it takes far longer than the
-//! median node's. That compares nodes with their peers, so a process that is itself slow or cut
+//! probes each store node ten times a second. It suspects the [`outliers`], which take far longer than
+//! the median node. That compares nodes with their peers, so a process that is itself slow or cut
 //! off suspects nobody, and nor does an overload of the whole store.
 //!
 //! Some probes, and their answers, are padded to fill a packet, since a path may lose only those.
@@ -18,6 +18,7 @@
 mod clocks;
 mod crossings;
 pub(crate) mod crowd;
+mod outliers;
 mod probes;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -32,6 +33,7 @@ use tokio::time::Instant;
 
 use self::clocks::Clocks;
 pub(crate) use self::crossings::Crossings;
+use self::outliers::{Lag, WIDE_MARGIN, WINDOW};
 use super::reach::Reach;
 use crate::membership::Nodes;
 use crate::net::timeouts::TRANSFER_SILENCE_MAX;
@@ -41,26 +43,6 @@ use crate::shape::NodeIndex;
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// Then it is dialled again, since TCP backs off for far longer than most faults last.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
-/// A probe is late once it has taken this much more than twice the median.
-const LATE_MARGIN: Duration = Duration::from_millis(40);
-/// Under load every node has a queue, and the busiest machine's is many times the median's. To
-/// replace that leader would only move its load, to a node with cold caches. So the margin grows
-/// to this many medians, up to a limit.
-const LOAD_MARGIN_MEDIANS: u32 = 20;
-const LOAD_MARGIN_MAX: Duration = Duration::from_millis(500);
-/// A crowd takes seconds to get over a change of leader, whose successor is then the busiest node,
-/// and would go the same way. So the least margin grows by this for each ms of the call interval
-/// beyond the first.
-const CROWD_MARGIN: Duration = Duration::from_millis(360);
-/// A node is suspected once it has been late in so many of the last 20 rounds.
-const LATE_ROUNDS_MIN: u32 = 5;
-const SUSPECTING_ROUNDS: u32 = 20;
-/// It stays so until it has been in time for this many in a row. That is short, since it cannot
-/// stand in for another meanwhile. It must stay clear for longer before it is given groups back.
-const CLEARING_ROUNDS: u32 = 10;
-/// A lossy link has quiet spells. So for this many rounds after a node is cleared, one late round
-/// makes it a suspect again, and it then takes this many to clear. This is flap damping.
-const PROBATION_ROUNDS: u32 = 30;
 /// How long a client counts after its last probe.
 const OPINION_LIFETIME: Duration = Duration::from_secs(1);
 
@@ -105,15 +87,11 @@ struct Opinion {
 
 #[derive(Default)]
 struct Link {
-    round_trip: Duration,
-    /// The two before that.
-    earlier_round_trips: [Duration; 2],
+    /// The latest first.
+    round_trips: [Duration; WINDOW],
+    least_round_trip: Option<Duration>,
     unanswered_since: Option<Instant>,
-    /// One bit for each round, the latest lowest.
-    late_rounds: u32,
-    is_suspect: bool,
-    /// How many rounds of it are left. They do not pass while the node is a suspect.
-    probation_rounds: u32,
+    lag: Lag,
     /// Whether the last dial was refused, as by a machine whose node is not running.
     is_down: bool,
     call_interval_ms: u64,
@@ -140,31 +118,21 @@ impl Suspicion {
 
 impl Link {
     fn delay(&self) -> Duration {
-        self.round_trip.max(self.unanswered_since.map_or(Duration::ZERO, |since| since.elapsed()))
+        self.round_trips[0]
+            .max(self.unanswered_since.map_or(Duration::ZERO, |since| since.elapsed()))
     }
 
-    fn end_round(&mut self, is_late: bool) {
-        self.late_rounds = self.late_rounds << 1 | u32::from(is_late);
-        let late_in_last = |rounds: u32| (self.late_rounds & ((1 << rounds) - 1)).count_ones();
-        let is_on_probation = self.probation_rounds > 0;
-        if self.is_suspect {
-            let rounds = if is_on_probation { PROBATION_ROUNDS } else { CLEARING_ROUNDS };
-            if late_in_last(rounds) == 0 {
-                (self.is_suspect, self.probation_rounds) = (false, PROBATION_ROUNDS);
-            }
-        } else if is_late && (is_on_probation || late_in_last(SUSPECTING_ROUNDS) >= LATE_ROUNDS_MIN)
-        {
-            self.is_suspect = true;
-        } else {
-            self.probation_rounds = self.probation_rounds.saturating_sub(1);
-        }
+    fn record_answer(&mut self, round_trip: Duration) {
+        self.round_trips.rotate_right(1);
+        (self.round_trips[0], self.unanswered_since) = (round_trip, None);
+        self.least_round_trip = Some(round_trip.min(self.least_round_trip.unwrap_or(round_trip)));
     }
 
     /// The least of its last round trips, so that a stall does not pass for distance. `None` if it
     /// has fallen silent.
     fn distance(&self) -> Option<Duration> {
-        let is_heard = !self.is_down && self.delay() <= 2 * self.round_trip + PROBE_INTERVAL;
-        is_heard.then(|| self.earlier_round_trips.into_iter().fold(self.round_trip, Ord::min))
+        let is_heard = !self.is_down && self.delay() <= 2 * self.round_trips[0] + PROBE_INTERVAL;
+        self.round_trips.into_iter().take(3).min().filter(|_| is_heard)
     }
 
     fn is_answering(&self) -> bool {
@@ -174,7 +142,7 @@ impl Link {
 
 impl State {
     fn suspects(&self) -> Nodes {
-        self.links.iter().filter(|(_, link)| link.is_suspect).map(|(node, _)| *node).collect()
+        self.links.iter().filter(|(_, link)| link.lag.is_suspect).map(|(node, _)| *node).collect()
     }
 
     fn silent(&self) -> Nodes {
@@ -193,29 +161,6 @@ impl State {
         let asked = self.links.values().map(|link| link.call_interval_ms);
         asked.fold(self.own_call_interval_ms(), u64::max).min(crowd::CALL_INTERVAL_MS_MAX)
     }
-
-    fn end_round(&mut self) {
-        self.opinions.retain(|_, opinion| opinion.heard_at.elapsed() < OPINION_LIFETIME);
-        // With one node of three dead, the median would otherwise be the slower of the other two.
-        let is_any_answering = self.links.values().any(Link::is_answering);
-        let compared = self.links.values().filter(|link| link.is_answering() || !is_any_answering);
-        let mut delays: Vec<_> = compared.map(Link::delay).collect();
-        delays.sort_unstable();
-        let Some(median) = delays.get(delays.len().saturating_sub(1) / 2) else { return };
-        let least = LATE_MARGIN + CROWD_MARGIN * self.call_interval_ms().saturating_sub(1) as u32;
-        let margin = LOAD_MARGIN_MAX.min(least.max(LOAD_MARGIN_MEDIANS * *median));
-        for (node, link) in &mut self.links {
-            let was_suspect = link.is_suspect;
-            link.end_round(link.delay() > 2 * *median + margin);
-            match (was_suspect, link.is_suspect) {
-                (false, true) => tracing::warn!(
-                    "store node {node} answers late or not at all, unlike the other nodes"
-                ),
-                (true, false) => tracing::info!("store node {node} answers in time again"),
-                _ => {}
-            }
-        }
-    }
 }
 
 impl Detector {
@@ -224,9 +169,11 @@ impl Detector {
         self.call_interval_ms.load(Ordering::Relaxed)
     }
 
-    fn end_round(&self) {
+    fn end_round(&self, is_node: bool) {
         let mut state = self.lock();
-        state.end_round();
+        state.opinions.retain(|_, opinion| opinion.heard_at.elapsed() < OPINION_LIFETIME);
+        let nodes = state.links.len() + usize::from(is_node);
+        state.judge(nodes);
         state.clocks.step(Instant::now());
         self.call_interval_ms.store(state.call_interval_ms(), Ordering::Relaxed);
     }
@@ -253,12 +200,14 @@ impl Detector {
 
     /// Whether this process's own probes of `node` are often late.
     pub(crate) fn suspects(&self, node: NodeIndex) -> bool {
-        self.lock().links.get(&node).is_some_and(|link| link.is_suspect)
+        self.lock().links.get(&node).is_some_and(|link| link.lag.is_suspect)
     }
 
-    /// Whether none of its last few seconds' probes was late.
+    /// Whether it is fit to be a gateway, or to be called by one. Any node will do for that, so one
+    /// stall in the last few seconds is reason enough to pass it over.
     pub(crate) fn is_calm(&self, node: NodeIndex) -> bool {
-        self.lock().links.get(&node).is_none_or(|link| link.late_rounds == 0)
+        let is_calm = |Link { lag, .. }: &Link| !lag.is_suspect && lag.stalled_rounds == 0;
+        self.lock().links.get(&node).is_none_or(is_calm)
     }
 
     pub(crate) fn is_impaired(&self, node: NodeIndex) -> bool {
@@ -268,7 +217,7 @@ impl Detector {
 
     /// Whether most clients suspect `node`, though it answers this one at once.
     pub(crate) fn is_impaired_only_for_clients(&self, node: NodeIndex) -> bool {
-        let is_prompt = self.lock().links.get(&node).is_some_and(|it| it.delay() < LATE_MARGIN);
+        let is_prompt = self.lock().links.get(&node).is_some_and(|it| it.delay() < WIDE_MARGIN);
         is_prompt && self.suspicion(node).affects_most_clients()
     }
 
@@ -332,51 +281,5 @@ impl Detector {
 
     fn lock(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("nothing panics while it holds the detector")
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn suspects(round_trips_ms: [u64; 3]) -> Vec<NodeIndex> {
-        suspects_at(0, round_trips_ms)
-    }
-
-    fn suspects_at(call_interval_ms: u64, round_trips_ms: [u64; 3]) -> Vec<NodeIndex> {
-        let link = |ms| Link {
-            round_trip: Duration::from_millis(ms),
-            call_interval_ms,
-            ..Link::default()
-        };
-        let links = (0..).zip(round_trips_ms.map(link)).collect();
-        let mut state = State { links, ..State::default() };
-        (0..SUSPECTING_ROUNDS).for_each(|_| state.end_round());
-        state.suspects().into_iter().collect()
-    }
-
-    #[test]
-    fn a_node_that_is_late_again_just_after_it_was_cleared_is_suspected_at_once_and_for_longer() {
-        let mut link = Link::default();
-        let mut after = |rounds: u32, is_late| {
-            (0..rounds).for_each(|_| link.end_round(is_late));
-            link.is_suspect
-        };
-        assert!(after(SUSPECTING_ROUNDS, true) && !after(SUSPECTING_ROUNDS, false));
-        assert!(after(1, true) && after(CLEARING_ROUNDS, false));
-        assert!(!after(100, false) && !after(1, true));
-    }
-
-    #[test]
-    fn the_busiest_of_busy_nodes_is_not_suspected_but_a_slow_one_is() {
-        assert!(suspects([10, 15, 200]).is_empty());
-        assert_eq!(suspects([1, 1, 50]), [2]);
-        assert_eq!(suspects([100, 100, 800]), [2]);
-    }
-
-    #[test]
-    fn a_crowds_busy_leader_is_not_suspected_beside_idle_nodes_but_a_very_slow_one_is() {
-        assert!(suspects_at(2, [1, 1, 300]).is_empty());
-        assert_eq!(suspects_at(8, [1, 1, 600]), [2]);
     }
 }

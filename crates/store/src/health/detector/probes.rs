@@ -16,6 +16,7 @@ use crate::shape::NodeIndex;
 
 /// A crowd's probes add up, so its members skip rounds while a node has not been late.
 const SKIPPED_ROUNDS_MAX: u64 = 3;
+const PROMPT_ROUNDS: u32 = 8;
 /// Fills even a jumbo frame.
 const PADDING_BYTES: usize = 9000;
 /// One probe in so many is padded, beginning with a connection's first. One that is lost holds up
@@ -32,7 +33,7 @@ impl Directory {
             tokio::select! {
                 biased;
                 Some(never) = probing.next() => return never,
-                () = sleep(PROBE_INTERVAL) => self.detector.end_round(),
+                () = sleep(PROBE_INTERVAL) => self.detector.end_round(me.is_some()),
             }
         }
     }
@@ -87,13 +88,13 @@ impl Directory {
                 if link.is_down {
                     *link = Link::default();
                 }
-                link.earlier_round_trips = [link.round_trip, link.earlier_round_trips[0]];
-                (link.round_trip, link.unanswered_since) = (sent_at.elapsed(), None);
+                link.record_answer(sent_at.elapsed());
                 link.call_interval_ms = call_interval_ms;
             });
             self.detector.pause(PROBE_INTERVAL).await;
+            let is_prompt = |link: &Link| link.lag.late_in_last(PROMPT_ROUNDS) == 0;
             for _ in 0..self.detector.call_interval_ms().min(SKIPPED_ROUNDS_MAX) {
-                if is_client && self.detector.is_calm(node) {
+                if is_client && self.detector.lock().links.get(&node).is_none_or(is_prompt) {
                     self.detector.pause(PROBE_INTERVAL).await;
                 }
             }

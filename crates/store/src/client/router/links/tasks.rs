@@ -50,8 +50,7 @@ impl Router {
         Some(sent)
     }
 
-    /// Any node will do, so one late probe is reason enough to pass one over. Its clients then
-    /// spread over the others.
+    /// The clients of a node that is passed over spread over the others in their zone.
     fn gateway(&self, state: &mut State, claim: &Claim) -> Option<NodeIndex> {
         let (State { links, gateway, .. }, detector) = (state, &self.directory.detector);
         if detector.call_interval_ms() == 0 {
@@ -60,7 +59,9 @@ impl Router {
         let is_fit = |node: &NodeIndex| links[node].is_up && detector.is_calm(*node);
         if !gateway.as_ref().is_some_and(is_fit) {
             let fit = Vec::from_iter(links.keys().copied().filter(is_fit));
-            *gateway = gateway_for(claim.tenure.0, &fit);
+            let (placement, zone) = (self.directory.placement(), self.zone.get());
+            let is_near = |node: &_| placement.zone_of_node(*node) == zone.map(String::as_str);
+            *gateway = gateway_for(claim.tenure.0, &fit, is_near);
         }
         *gateway
     }
