@@ -34,6 +34,9 @@ None changes what the engine decides. Each row has those above it. The counts ar
 | Each step finds a line once, a line is made in place, a write changes its record once, and an id is not checked for splits | 31,359 | 5.2% | 20,572 | 4.3% |
 | A part that stays on the engine's thread is not prefetched, and a count of zero is not decayed | 30,460 | 2.9% | 19,944 | 3.1% |
 
+The example's times are too noisy on that machine to rank these. Side by side, a settle took 15.4, 11.4 and 12.7 µs before, and 10.6, 11.3 and 11.7 after.
+A transfer took 7.8, 6.4 and 6.1 before, and 6.2, 6.1 and 6.0 after.
+
 ## In a cluster
 
 An idle 32-core AMD virtual machine, secured, with six workers and 2.1 million accounts. Each run is 5 s after 4 s of warm-up, with answers checked and
