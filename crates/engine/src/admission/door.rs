@@ -52,10 +52,10 @@ impl Queue {
     }
 
     /// How many of the first jobs have waited too long in a standing queue.
-    fn review(&mut self, (target_ms, length_min): (u64, usize), now_ms: u64) -> usize {
+    fn review(&mut self, target_ms: u64, is_long: bool, now_ms: u64) -> usize {
         let late = self.jobs.partition_point(|(_, since_ms)| now_ms > since_ms + target_ms);
         if now_ms >= self.measured_ms + INTERVAL_MS && self.moved_ms > Some(self.measured_ms) {
-            let has_grown = late > 0 && self.jobs.len() >= self.length.max(length_min);
+            let has_grown = is_long && late > 0 && self.jobs.len() >= self.length;
             self.growths = if has_grown { self.growths + 1 } else { 0 };
             (self.measured_ms, self.length) = (now_ms, self.jobs.len());
         }
@@ -87,6 +87,10 @@ impl Door {
 
     pub(super) fn is_moving(&self, name: QueueName, now_ms: u64) -> bool {
         self.queues.get(&name).is_some_and(|queue| queue.is_moving(now_ms))
+    }
+
+    pub(super) fn has_moved_since(&self, name: QueueName, since_ms: u64) -> bool {
+        self.queues.get(&name).is_some_and(|queue| queue.moved_ms > Some(since_ms))
     }
 
     /// Whether any job waits for more than a party that has stopped.
@@ -131,25 +135,27 @@ impl Door {
         None
     }
 
-    /// Gives the jobs that standing queues have too many of, each with its queue. A party's queue
-    /// is not `standing` below this delay and this length.
+    /// Gives the jobs that standing queues have too many of, each with its queue. No party's queue
+    /// is standing below this delay, or while all together are shorter than this.
     pub(super) fn review(
         &mut self,
         is_queued: impl Fn(JobId) -> bool,
         excess_of_flow: impl Fn(usize) -> usize,
-        standing: (u64, usize),
+        (target_ms, length_min): (u64, usize),
         now_ms: u64,
     ) -> Vec<(JobId, QueueName)> {
-        let mut dropped = Vec::new();
-        self.queues.retain(|name, queue| {
+        let is_long = self.queues.values().map(|it| it.jobs.len()).sum::<usize>() >= length_min;
+        let (mut dropped, mut excesses) = (Vec::new(), Map::default());
+        self.queues.retain(|name @ (flow, party), queue| {
             while queue.jobs.pop_front_if(|(job, _)| !is_queued(*job)).is_some() {}
-            let excess = match name {
-                (_, Some(_)) => 0..queue.review(standing, now_ms),
-                (flow, None) => {
-                    queue.jobs.len().saturating_sub(excess_of_flow(*flow))..queue.jobs.len()
-                }
-            };
-            dropped.extend(queue.jobs.drain(excess).map(|(job, _)| (job, *name)));
+            if party.is_none() || queue.is_moving(now_ms) {
+                let excess = excesses.entry(*flow).or_insert_with(|| excess_of_flow(*flow));
+                let kept = queue.jobs.len().saturating_sub(*excess);
+                *excess -= queue.jobs.len() - kept;
+                dropped.extend(queue.jobs.drain(kept..).map(|(job, _)| (job, *name)));
+            }
+            let late = party.map_or(0, |_| queue.review(target_ms, is_long, now_ms));
+            dropped.extend(queue.jobs.drain(..late).map(|(job, _)| (job, *name)));
             queue.is_listed = !queue.jobs.is_empty();
             queue.is_listed || queue.is_moving(now_ms)
         });

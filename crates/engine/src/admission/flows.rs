@@ -54,7 +54,7 @@ pub(crate) struct Seat {
     entry: Tenure,
     bytes: usize,
     charge: Charge,
-    /// Put off by its waits for parties, which are no sign that its flow is too large.
+    /// Put off by its waits for parties that had stopped, which are no sign that its flow is too large.
     admitted_ms: u64,
     state: State,
     /// The last party that it has waited for at the door, and whether it still does.
@@ -70,7 +70,7 @@ impl Seat {
     }
 
     pub(crate) fn leave_door(&mut self, now_ms: u64) {
-        if mem::take(&mut self.is_at_party) {
+        if mem::take(&mut self.is_at_party) && self.state == State::Aside {
             self.admitted_ms += now_ms - self.sent.at_ms;
         }
     }
@@ -78,7 +78,7 @@ impl Seat {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum State {
-    /// It waits for this worker to have room, or has been forwarded. It counts against its flow's limit.
+    /// It waits at the door, or has been forwarded. It counts against its flow's limit.
     Waiting,
     /// It counts against that, and takes room at the journal, which it will soon need.
     Gathering,
@@ -152,6 +152,7 @@ pub(crate) struct Admission {
     ready: usize,
     /// The jobs that take room at the journal.
     uncommitted: usize,
+    started_in_turn: usize,
     round_ms: f32,
     bytes: usize,
     reviewed_ms: u64,
@@ -179,6 +180,7 @@ impl Admission {
             flooded: Vec::new(),
             ready: 0,
             uncommitted: 0,
+            started_in_turn: 0,
             round_ms: 0.0,
             bytes: 0,
             reviewed_ms: 0,
@@ -325,6 +327,7 @@ impl Admission {
     fn has_room(&self, flow: &Flow) -> bool {
         let free = self.ready_max.saturating_sub(self.ready);
         flow.ready < free.max(self.ready_max.div_ceil(SPARSE_SHARE)) + flow.codel.in_service()
+            && self.started_in_turn < self.ready_max
             && self.journal.fits_more_than(self.uncommitted, self.journal_bounds)
             && self.values.has_room(&flow.account, &Charge::default())
     }
@@ -380,7 +383,7 @@ impl Admission {
         now_ms: u64,
     ) -> Result<(), &'static str> {
         self.discharge(seat);
-        self.set_state(seat, if party.is_some() { State::Aside } else { State::Waiting });
+        self.set_state(seat, State::Waiting);
         (seat.party, seat.is_at_party) = (party.or(seat.party), party.is_some());
         seat.sent.at_ms = now_ms;
         let has_place = self.door.push((seat.flow, party), id, now_ms);
@@ -403,6 +406,24 @@ impl Admission {
         next
     }
 
+    /// Sets a queued job aside if its party has stopped. Until then it counts against its flow, so
+    /// that the excess of an overload is refused before it is parsed.
+    pub(crate) fn review_queued(&mut self, seat: &mut Seat, now_ms: u64) {
+        let since_ms = now_ms.saturating_sub(self.journal_bounds.target_ms);
+        if seat.is_at_party
+            && seat.sent.at_ms <= since_ms
+            && !self.door.has_moved_since((seat.flow, seat.party), since_ms)
+        {
+            self.set_state(seat, State::Aside);
+        }
+    }
+
+    /// Lets more jobs start. Only so many do between polls, or a full worker's turns would grow ever
+    /// longer, and its backlog would pass for slow claims.
+    pub(crate) fn begin_turn(&mut self) {
+        self.started_in_turn = 0;
+    }
+
     /// Whether a queued job waits for work that is ahead of it, and not for the end of a stall.
     pub(crate) fn is_moving(&self, seat: &Seat, now_ms: u64) -> bool {
         self.door.is_moving((seat.flow, seat.party.filter(|_| seat.is_at_party)), now_ms)
@@ -411,6 +432,7 @@ impl Admission {
     /// Notes that a job has begun a round of gathering.
     pub(crate) fn start(&mut self, seat: &mut Seat, fetch: Fetch) {
         self.flows[seat.flow].codel.record_start();
+        self.started_in_turn += 1;
         seat.party = None;
         self.set_state(seat, if fetch.awaited == 0 { State::Ready } else { State::Gathering });
         self.record_fetch(seat, fetch, None);

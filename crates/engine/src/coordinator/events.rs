@@ -217,6 +217,7 @@ impl Coordinator {
         self.review_parked();
         self.poll_watches();
         self.leases.evict_while_full(&mut self.cx);
+        self.admission.begin_turn();
         loop {
             self.start_queued();
             self.settle();

@@ -203,6 +203,7 @@ impl Coordinator {
                     self.suspect_recovery(id);
                     self.review_gathering(id);
                 }
+                (Phase::Queued, _) => self.admission.review_queued(&mut self.jobs[id].seat, now_ms),
                 (Phase::Forwarded { .. }, _) => self.review_forward(id),
                 _ => {}
             }

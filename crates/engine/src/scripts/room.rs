@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use leaseflow_protocol::request::Answer;
+use leaseflow_protocol::request::{Answer, Operation};
 use leaseflow_protocol::store::{Layout, Reply, Shard};
 
 use super::lost_shard::names_in;
@@ -163,6 +163,28 @@ fn a_crowd_at_five_times_what_its_store_can_do_keeps_it_busy_and_is_normal_at_on
     load.offer(&mut world, 1000, calm);
     let fates = load.offer(&mut world, 500, calm);
     assert!(fates.refused == 0 && fates.longest_ms() <= 30, "{} ms", fates.longest_ms());
+}
+
+#[test]
+fn a_full_worker_refuses_requests_before_they_are_parsed_though_they_queue_for_groups() {
+    let mut world = World::with(|config| {
+        among_hundreds(config);
+        (config.party_room, config.batch_jobs_max) = (0, 4);
+    });
+    world.hold(A, Kind::Results);
+    let (mut load, flood) = (Load::default(), Setting { requests_per_tick: 100, ..FAST });
+    let mut longest_ms = 0;
+    for tick in 0..300 {
+        let fates = load.offer(&mut world, TICK_MS, flood);
+        world.let_through(A, Kind::Results);
+        if tick >= 200 && !fates.waits_ms.is_empty() {
+            longest_ms = longest_ms.max(fates.longest_ms());
+        }
+    }
+    assert!((1..=150).contains(&longest_ms), "{longest_ms} ms");
+    let (mut room, arguments) = (world.room(A), r#"["new"]"#.into());
+    let add = Operation::Run { workflow: "add".into(), arguments, id: None }.into();
+    assert!((0..256).any(|_| room.take(&add).is_err()));
 }
 
 #[test]
