@@ -44,6 +44,26 @@ over 200 ms further away is given too little room until the next tenure.
 - **Jobs are charged for what they will write**, going by their flow's last. Before any has run, a job is taken to write 32 KiB to each key beyond eight. At 64 KiB, sixteen jobs of 2 MiB no longer ran side by side.
 - **A part that follows another has half of the journal's share.** Each executor may have two parts, and each took a whole share, which overfilled a link of 2 Mbit/s.
 
+## On real processes
+
+One run each on an idle 32-core machine, secured, with the books not read. The first version is `79e188de`.
+
+| Run | The window | Room, first version |
+|---|---|---|
+| 36 workers in zones 80 ms apart, 48,000 a second | 160,872 of 384,021 unanswered | **None**, with p99 791 ms |
+| `steady` at 200,000: p99, and CPU for a commit in workers | 23.9 ms, 39.2 µs | 26.8 ms, 40.4 µs, while the host withheld three times as much CPU |
+| Five times 250,000, on 6 workers: goodput, and normal after | 73%, 4 s | **45%, never** |
+| Five times 20,000, on 300 workers | 7%, never | 9%, never. That machine could not do 20,000 in the first place: p99 was over 250 ms before the overload. |
+
+**The first version was worse on a full worker.** Jobs in a party's queue did not count against their flow, and a queue that had formed took every later job that needed its group. We take it that
+the backlog gathered there, where no flow's limit saw it, so that every request was parsed before it was refused. Now a job counts until its party has stopped for 200 ms. And at most 1,024 jobs
+start between two polls, as the window had ensured, so that a backlog does not hide in long turns.
+
+## Not built: a leader that holds claims
+
+A leader in its grace period could hold a claim and answer it later, in place of the client's timer. But a node stops reading a connection that has 2,048 keys unanswered, and a gateway's link carries
+all of a leader's groups. So one group's held claims would stop the others, against P70. It needs a bound for each group on those links first. The leader already announces the end of its grace period, and room now bounds what is retried.
+
 ## What it costs
 
 - A retry whose id is decided needs no other key. But that is known only once it has started, so it waits at the door if one of its other keys is in a lost group whose room has run out.
