@@ -59,6 +59,19 @@ One run each on an idle 32-core machine, secured, with the books not read. The f
 the backlog gathered there, where no flow's limit saw it, so that every request was parsed before it was refused. Now a job counts until its party has stopped for 200 ms. And at most 1,024 jobs
 start between two polls, as the window had ensured, so that a backlog does not hide in long turns.
 
+The two changes were measured together, beside the window, on the same kind of machine:
+
+| Run | The window | Room, as it is now |
+|---|---|---|
+| 36 workers in zones 80 ms apart | | None unanswered, with p99 713 ms |
+| `steady` at 200,000: p99, and CPU for a commit in workers | 16.5 ms, 39.4 µs | 20.0 and 13.5 ms, 40.3 and 39.8 µs |
+| Twice 250,000, on 6 workers: goodput, and normal after | | 99%, 3 s |
+| Five times that | 58%, 4 s | 62% and 59%. Normal after 4 s in the second, and **not within the first** |
+| Twice 6,000, on 300 workers | | 1 of 120,243 unanswered, so that is no overload |
+
+**Five times the peak is not mended.** The generator shares the cores, and sent 0.6 to 2.3 s late at p99. Requests also queue twice as long as with the window: 147 ms on average, against 72.
+Neither cause was traced. With a zone of 300 workers frozen, the first version left 19,853 of 143,862 unanswered, before silent zones were expired in one step.
+
 ## Not built: a leader that holds claims
 
 A leader in its grace period could hold a claim and answer it later, in place of the client's timer. But a node stops reading a connection that has 2,048 keys unanswered, and a gateway's link carries
