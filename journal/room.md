@@ -58,6 +58,7 @@ One run each on an idle 32-core machine, secured, with the books not read. The f
 **The first version was worse on a full worker.** Jobs in a party's queue did not count against their flow, and a queue that had formed took every later job that needed its group. We take it that
 the backlog gathered there, where no flow's limit saw it, so that every request was parsed before it was refused. Now a job counts until its party has stopped for 200 ms. And at most 1,024 jobs
 start between two polls, as the window had ensured, so that a backlog does not hide in long turns.
+Only the benchmark shows what these two gain. The script `a_full_worker_refuses_requests_before_they_are_parsed_though_they_queue_for_groups` passes without the first too.
 
 The two changes were measured together, beside the window, on the same kind of machine:
 
