@@ -14,7 +14,7 @@ Both are in [the failure detector](../crates/machines/src/membership/failure_det
 
 | Option | Why not |
 |---|---|
-| Judge a zone by its renewals alone, as the prototype did | With one link between two zones cut, the meta leader hears nothing of one zone until it has handed over to the third, which takes over a second. That zone would be fenced, though it serves after the handover. The store nodes are a second witness: the third zone's hear both. |
+| Judge a zone by its renewals alone, as the prototype did | With one link between two zones cut, the meta leader hears nothing of one zone until it has handed over to the third, which takes over a second. That zone would be fenced after 500 ms, though it can serve after the handover. The store nodes are a second witness: the third zone's hear both. |
 | Ask only that the other zones have just renewed | After the meta group's election every tenure has been quiet for 250 to 450 ms. A zone that found the new leader a moment after the others would be fenced. |
 | Bound the number of awaited tenures, and no more | The last sixteenth of a wave of resends are a few too. So the pause of `ResendWave` stays, as one line of the rule. It no longer delays the zone's report. |
 | Delete the common allowance | It is what keeps live workers when the hosts are short of CPU. It only must not apply to a silent zone. |
@@ -24,3 +24,23 @@ Both are in [the failure detector](../crates/machines/src/membership/failure_det
 Until an upgrade is finalized, version 25's rule holds without the leader's pause, so a crowd that loses a silent store node then may have live workers fenced.
 
 [The scripts](../crates/store/src/simulation/lost_zones.rs) run 51 workers and a real store in simulated time. They cut each zone off, cut links between two zones one way and both, and lose a store node beside a distant zone.
+Every survivor's view has the whole zone expired within 1.25 s, which includes the election and a renewal's interval.
+
+## A cut between two zones can still fence one
+
+We expected the script of cuts to catch a leader that reports every zone. It did not, since a handover drains its grants, and so its successor awaits nobody. That bug has its own script now.
+Adding delay between the zones, to make the successor wait, showed something else:
+
+| Round trip between zones | The meta group is led from the third zone after | Fenced, of one zone's 17 |
+|---|---|---|
+| Under 5 ms | Less than a lease | 0 |
+| 30 ms | 1.9 to 2.1 s | 14 to 17 |
+| 60 ms | 2.5 s | 17 |
+
+Their reason is `Expired`: it is the ordinary lease of 2 s that runs out, and neither rule above. It happens when the meta leader cannot hear that zone. The mend is a quicker
+[handover](../crates/store/src/health/failover/partial_cuts.rs). A longer lease for a quiet zone that nobody reports would slow every loss of a zone on PostgreSQL, where nobody reports any.
+
+## The return
+
+**A thawed worker said that it was ready at once**, on a tenure that had long been recovered, so its clients came back before it had even dialled the store. Now a worker that finds
+it was paused for a lease is not ready until a renewal that it sent afterwards is answered, or a lease has passed. An answer that waited in its socket does not count.

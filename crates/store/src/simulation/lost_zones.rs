@@ -116,6 +116,32 @@ fn a_cut_between_two_zones_of_a_crowd_ends_no_tenure_one_way_or_both() {
     }
 }
 
+/// The meta group is handed to the third zone only as their leases run out.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_cut_between_two_zones_that_are_far_apart_ends_no_tenure() {
+    let (mut world, expired) = crowd();
+    let links = iproduct!(0..3, 0..3).filter(|(from, to)| from != to);
+    links.for_each(|link| harm(&world, link, Harm::Takes(40)));
+    world.run_for(1000);
+    [(0, 1), (1, 0)].into_iter().for_each(|link| harm(&world, link, Harm::Silent));
+    world.run_for(4000);
+    assert_eq!(expired.take(), [].into(), "known issue");
+}
+
+#[test]
+fn a_zone_whose_store_node_is_heard_keeps_its_leases_though_a_new_leader_awaits_it() {
+    let (mut world, expired) = crowd();
+    for (worker, node) in iproduct!(workers_of(1), 0..3) {
+        bad_links::harm(&world.names[worker], &world.names[node], Harm::Silent);
+    }
+    world.cut_power(&[2]);
+    world.run_for(1400);
+    bad_links::heal();
+    world.run_for(2000);
+    assert_eq!(expired.take(), [].into());
+}
+
 #[test]
 fn a_distant_zone_of_a_crowd_keeps_its_tenures_when_a_store_node_is_lost() {
     for (far, node) in [(2, 0), (0, 0), (2, 2)] {
