@@ -26,6 +26,23 @@ Until an upgrade is finalized, version 25's rule holds without the leader's paus
 [The scripts](../crates/store/src/simulation/lost_zones.rs) run 51 workers and a real store in simulated time. They cut each zone off, cut links between two zones one way and both, and lose a store node beside a distant zone.
 Every survivor's view has the whole zone expired within 1.25 s, which includes the election and a renewal's interval.
 
+## By itself it does not save 300 workers
+
+`bench SCENARIO --crowd --archive --answers-only`, one run each on an idle 32-core machine, with these two rules and no other change: a failover still dials, and admission still has its window.
+
+| | Frozen zone | Killed zone | `busy-host` |
+|---|---|---|---|
+| Normal after | Never | Never, though p99 was 365 ms in the last second | Never |
+| Unanswered, of 144,000 | 68,794, against 106,000 to 116,000 before | 38,274 | Most |
+| Live workers fenced | 0 | 0 | Not counted |
+| The ends of grace periods that were logged | 3.4 to 4.0 s | 5.6 to 6.8 s | |
+| The surviving workers' cores, before and after | 8 and 13 to 17 | 8 and 20 to 22 | |
+| Lease requests a second, before and after | 1,500 and up to 17,500 | 1,200 and up to 24,400 | 1,000 and up to 27,600 |
+| CPU that the host withheld | 33 s | 12 s | 7 s |
+
+So the machine is full from the first second, with the backlog's fight over keys. We guess that most of those requests open a new connection, since few pairs of 300 workers have one.
+No log says when a tenure is expired, so we do not know whether the rule fired late, because the survivors were not in touch, or the recoveries were slow.
+
 ## A cut between two zones can still fence one
 
 We expected the script of cuts to catch a leader that reports every zone. It did not, since a handover drains its grants, and so its successor awaits nobody. That bug has its own script now.
@@ -44,3 +61,6 @@ Their reason is `Expired`: it is the ordinary lease of 2 s that runs out, and ne
 
 **A thawed worker said that it was ready at once**, on a tenure that had long been recovered, so its clients came back before it had even dialled the store. Now a worker that finds
 it was paused for a lease is not ready until a renewal that it sent afterwards is answered, or a lease has passed. An answer that waited in its socket does not count.
+
+In the frozen run above, which lacked that rule, thawed workers learned that they were fenced after 1.4 to 2.9 s, and began new tenures after 3 to 10 s. Killed workers all had tenures 3 s after their start.
+Both returned to a cluster that had already collapsed, so **the return's own cost is still unmeasured**, as is the gain of that rule. Pacing new tenures was not built, for want of a run that shows its need.
