@@ -131,15 +131,18 @@ fn a_cut_between_two_zones_that_are_far_apart_ends_no_tenure() {
 
 #[test]
 fn a_zone_whose_store_node_is_heard_keeps_its_leases_though_a_new_leader_awaits_it() {
-    let (mut world, expired) = crowd();
-    for (worker, node) in iproduct!(workers_of(1), 0..3) {
-        bad_links::harm(&world.names[worker], &world.names[node], Harm::Silent);
+    // Either may be the new leader's own.
+    for quiet in 0..2 {
+        let (mut world, expired) = crowd();
+        for (worker, node) in iproduct!(workers_of(quiet), 0..3) {
+            bad_links::harm(&world.names[worker], &world.names[node], Harm::Silent);
+        }
+        world.cut_power(&[2]);
+        world.run_for(1400);
+        bad_links::heal();
+        world.run_for(2000);
+        assert_eq!(expired.take(), [].into(), "{quiet}");
     }
-    world.cut_power(&[2]);
-    world.run_for(1400);
-    bad_links::heal();
-    world.run_for(2000);
-    assert_eq!(expired.take(), [].into());
 }
 
 #[test]
