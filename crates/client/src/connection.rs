@@ -3,6 +3,9 @@
 //! Each request is sent at most once and answered exactly once. One task does
 //! the reading, the writing and the timeouts for all of them. Retrying is
 //! [`Client`](crate::Client)'s job.
+//!
+//! A request is written at once, unless the connection is [busy](Table::can_gather). It then writes
+//! once a millisecond, since a write costs both ends far more than a request does.
 
 use std::convert::Infallible;
 use std::io;
@@ -19,7 +22,7 @@ use reqwest::Upgraded;
 use reqwest::header::HeaderValue;
 use tokio::io::{AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::sync::{Notify, oneshot};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout_at};
 
 use crate::endpoint::{Endpoint, Link, Stream};
 use crate::recipient::{Completions, Recipient};
@@ -216,13 +219,14 @@ impl Connection {
             drop(table);
             return recipient.give(Answer::turned_away(operation.id().is_some(), problem));
         }
-        let was_idle = !table.has_unsent();
+        let (was_idle, could_gather) = (!table.has_unsent(), table.can_gather());
         table.insert(operation, deadline, sending, recipient);
         if sending.is_routed {
             table.routed_since.get_or_insert(now);
         }
+        let wakes_the_writer = was_idle || could_gather && !table.can_gather();
         drop(table);
-        if was_idle {
+        if wakes_the_writer {
             self.shared.has_unsent.notify_one();
         }
     }
@@ -312,6 +316,12 @@ impl Shared {
         }
     }
 
+    async fn gather(&self) {
+        while self.table.lock().can_gather() {
+            self.has_unsent.notified().await;
+        }
+    }
+
     /// Uses `stream` until it breaks. Requests that are still unsent wait for the next one.
     async fn exchange(&self, stream: Stream) {
         *self.overdue_since.lock() = None;
@@ -345,14 +355,20 @@ impl Shared {
                 self.handle_answer(number, answer);
                 next = reader.buffered()?;
             }
+            if !self.table.lock().can_gather() {
+                self.has_unsent.notify_one();
+            }
         }
     }
 
     async fn write(&self, mut sink: WriteHalf<Upgraded>) -> io::Result<Infallible> {
-        let mut frames = Vec::new();
+        let (mut frames, mut written_at) = (Vec::new(), Instant::now());
         loop {
             self.wait_for_unsent().await;
-            self.table.lock().take_frames(Instant::now(), WRITE_BYTES_MAX, &mut frames);
+            // Tokio rounds a deadline up, so this is the first tick of its 1 ms after that write.
+            timeout_at(written_at.into(), self.gather()).await.ok();
+            written_at = Instant::now();
+            self.table.lock().take_frames(written_at, WRITE_BYTES_MAX, &mut frames);
             sink.write_all(&frames).await?;
             sink.flush().await?;
             frames.clear();

@@ -21,6 +21,11 @@ use crate::{Answer, Operation, Problem};
 const WAITING_MAX: u64 = 1 << 20;
 /// Requests not yet written to the socket.
 const UNSENT_BYTES_MAX: usize = 64 << 20;
+/// Unsent requests may wait for others while this many times as many are in flight. So they wait
+/// for a quarter of a round trip at most, and a caller with a fixed window keeps most of it in use.
+const IN_FLIGHT_PER_UNSENT_MIN: usize = 4;
+/// More than this gain nothing by sharing a write.
+const GATHERED_BYTES_MAX: usize = 64 << 10;
 /// How long past its timeout a request waits, so that the worker can say what held it up.
 const GRACE: Duration = Duration::from_millis(100);
 /// The longest timeout that a frame can carry.
@@ -40,6 +45,7 @@ pub(crate) struct Waiting {
     number: u64,
     deadline: Instant,
     has_id: bool,
+    is_watch: bool,
     /// It is at this worker because of a learned route.
     pub(crate) is_routed: bool,
     pub(crate) sent: bool,
@@ -58,6 +64,8 @@ pub(crate) struct Table {
     /// Each one's slot, and how much of `operations` is its own.
     unsent: VecDeque<(usize, usize)>,
     operations: BytesMut,
+    /// Watches wait for as long as nothing happens, so they do not make a connection busy.
+    watches: usize,
     /// No request expires before this, so most sweeps look at none.
     first_deadline: Option<Instant>,
     /// When the first routed request came, of those since the worker last spoke.
@@ -73,6 +81,13 @@ impl Table {
 
     pub(crate) fn has_unsent(&self) -> bool {
         !self.unsent.is_empty()
+    }
+
+    /// Whether the unsent requests, if any, are too few beside those in flight to be worth a write.
+    pub(crate) fn can_gather(&self) -> bool {
+        let in_flight = self.waiting.len().saturating_sub(self.unsent.len() + self.watches);
+        self.unsent.len() * IN_FLIGHT_PER_UNSENT_MIN <= in_flight
+            && self.operations.len() < GATHERED_BYTES_MAX
     }
 
     pub(crate) fn is_full(&self) -> bool {
@@ -93,6 +108,7 @@ impl Table {
             number,
             deadline,
             has_id,
+            is_watch: operation.is_watch(),
             is_routed,
             sent: false,
         });
@@ -105,6 +121,7 @@ impl Table {
         self.unsent.push_back((slot, self.operations.len() - start));
         self.first_deadline = Some(self.first_deadline.map_or(deadline, |at| at.min(deadline)));
         self.inserted += 1;
+        self.watches += usize::from(operation.is_watch());
     }
 
     /// Moves about `bytes_max` of requests to `frames`. From here on they count as sent.
@@ -139,7 +156,13 @@ impl Table {
         let slot = (number % WAITING_MAX) as usize;
         self.routed_since = None;
         self.waiting.get(slot).filter(|waiting| waiting.number == number && waiting.sent)?;
-        self.waiting.try_remove(slot)
+        Some(self.remove(slot))
+    }
+
+    fn remove(&mut self, slot: usize) -> Waiting {
+        let waiting = self.waiting.remove(slot);
+        self.watches -= usize::from(waiting.is_watch);
+        waiting
     }
 
     pub(crate) fn remove_expired(&mut self, now: Instant) -> Vec<Waiting> {
@@ -152,8 +175,7 @@ impl Table {
 
     pub(crate) fn remove_if(&mut self, condition: impl Fn(&Waiting) -> bool) -> Vec<Waiting> {
         let slots = self.waiting.iter().filter(|(_, it)| condition(it)).map(|(slot, _)| slot);
-        let removed =
-            Vec::from_iter(slots).into_iter().map(|slot| self.waiting.remove(slot)).collect();
+        let removed = Vec::from_iter(slots).into_iter().map(|slot| self.remove(slot)).collect();
         let mut old = self.operations.split();
         self.unsent.retain(|&(slot, length)| {
             let (operation, stays) = (old.split_to(length), self.waiting.contains(slot));
@@ -170,7 +192,49 @@ impl Table {
 
 #[cfg(test)]
 mod tests {
+    use leaseflow_protocol::request::Mode;
+
     use super::*;
+
+    fn insert(table: &mut Table, operation: &Operation, count: usize) {
+        for _ in 0..count {
+            let recipient = Recipient::Callback(Box::new(drop));
+            table.insert(operation, Instant::now(), Sending::default(), recipient);
+        }
+    }
+
+    fn send_all(table: &mut Table) -> Vec<Call> {
+        std::iter::from_fn(|| table.take_call(Instant::now())).collect()
+    }
+
+    #[test]
+    fn requests_gather_only_while_they_are_few_beside_those_in_flight() {
+        let (mut table, get) = (Table::default(), Operation::Get { key: "a".into() });
+        insert(&mut table, &get, 40);
+        assert!(!table.can_gather());
+        let calls = send_all(&mut table);
+        insert(&mut table, &get, 10);
+        assert!(table.can_gather());
+        table.answered(calls[0].number);
+        assert!(!table.can_gather());
+        send_all(&mut table);
+        insert(&mut table, &Operation::Get { key: "a".repeat(GATHERED_BYTES_MAX) }, 1);
+        assert!(!table.can_gather());
+    }
+
+    #[test]
+    fn no_request_gathers_behind_watches() {
+        let (mut table, get) = (Table::default(), Operation::Get { key: "a".into() });
+        let (arguments, mode) = ("[]".into(), Mode::Watch(String::new()));
+        let watch = Operation::RunWith { workflow: "a".into(), arguments, id: None, mode };
+        insert(&mut table, &watch, 40);
+        let calls = send_all(&mut table);
+        insert(&mut table, &get, 1);
+        assert!(!table.can_gather());
+        table.answered(calls[0].number);
+        table.remove_if(|_| true);
+        assert_eq!(table.watches, 0);
+    }
 
     #[test]
     fn a_late_answer_is_not_taken_for_that_of_the_next_request_in_its_slot() {

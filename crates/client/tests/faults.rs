@@ -472,3 +472,15 @@ async fn a_route_to_a_worker_that_has_fallen_silent_is_not_followed() {
         _ = silent.call() => panic!("it followed the route"),
     }
 }
+
+#[tokio::test]
+async fn a_busy_connection_sends_each_call_though_none_is_answered_and_no_more_come() {
+    let puppet = Puppet::new().await;
+    let (connection, mut line) = tokio::join!(Connection::open(&puppet.url), puppet.accept());
+    let connection = connection.unwrap();
+    for number in 0..100 {
+        let get = Operation::Get { key: number.to_string() };
+        connection.send(get.clone(), LONG, drop);
+        assert_eq!(line.call().await.operation, get);
+    }
+}
