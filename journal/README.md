@@ -69,6 +69,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [Large tables](large-tables.md): cold lookups, room for merges, and exports
 - [Generations](generations.md): rows that are written once, kept apart
 - [Generations at size](generations-at-size.md): what 125 million keys on a node showed
+- [Filters that shrink](shrinking-filters.md): too little memory is a slope
 - [Listing keys by prefix](listing-keys.md)
 - [PostgreSQL as the store](postgresql-store.md)
 - [Upgrading in place, and one node at a time](upgrades.md)
@@ -91,6 +92,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [The engine's bookkeeping for a job](bookkeeping.md): 36,500 instructions counted, a sixth of them removed, and why 8 µs is far off
 - [What fills one machine](full-machine.md): hyperthreads, a fast path for HTTP, and small gains that did not add up
 - [The last third](noisy-hosts.md): comparing settings on a noisy host, and why fewer threads did not help
+- [The archive in spare time, and clients on a beat](spare-time.md)
 - [Overload](overload.md): admitting by how long work takes
 - [One admission controller](admission.md): fair queueing with CoDel, in place of lanes and lines
 - [Overload that outlasts its cause](metastable-overload.md): five loops, and a window that closes

@@ -15,6 +15,7 @@
 //! | `layout` | Each kind of object, and its name |
 //! | `objects` | Putting and getting them |
 //! | `threads` | The archive's own, which do that |
+//! | `spare_time` | Packing segments on cores that commits do not want |
 //! | `location` | Which folder or bucket a URL stands for |
 //! | `place` | Moving bytes to and from that, however slow the link |
 //! | `packing` | An object's bytes |
@@ -38,6 +39,7 @@ mod parts;
 mod place;
 mod promotion;
 mod pruning;
+mod spare_time;
 mod survey;
 mod threads;
 mod totals;

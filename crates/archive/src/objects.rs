@@ -149,7 +149,10 @@ impl Archive {
         items: impl IntoIterator<Item = T> + Send + 'static,
     ) -> Result<(), Error> {
         let seed = self.seed(&path);
-        let object = compute(move || packing::pack(items, seed)).await?;
+        self.put_packed(path, compute(move || packing::pack(items, seed)).await?).await
+    }
+
+    pub(crate) async fn put_packed(&self, path: Path, object: Vec<u8>) -> Result<(), Error> {
         self.check_is_mounted().await?;
         self.place.threads.aside(self.place.clone().put(path, object)).await??;
         self.check_is_mounted().await

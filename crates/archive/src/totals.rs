@@ -5,8 +5,7 @@
 //! [`Portions`] are reported to the store along with it, and whoever writes a cut gets them from
 //! there. Only those that cannot be reported become an object beside the segment.
 
-use std::mem;
-use std::sync::{Arc, Mutex};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use leaseflow_protocol::archive::{Cut, ReportedPortions};
@@ -19,9 +18,12 @@ use crate::error::Error;
 use crate::layout::Name;
 use crate::objects::Archive;
 use crate::packing;
-use crate::threads::aside;
+use crate::spare_time::SPARE_TIME;
+use crate::threads::{aside, compute};
 
 const OBJECTS_AT_ONCE: usize = 256;
+/// A shorter segment is packed in under a millisecond, which holds up no commit.
+const SPARE_TIME_BYTES_MIN: usize = 256 << 10;
 const REPORTED_BYTES_MAX: usize = 16 << 10;
 /// What is reported has no name to seed its checksum with.
 const REPORTED_SEED: u64 = 0;
@@ -44,18 +46,26 @@ fn decode(bytes: &[u8]) -> Option<Portions> {
 
 impl Archive {
     /// Writes a segment. It gives its portions to be reported, or else has written those too.
-    pub async fn put_segment(
+    ///
+    /// `transactions` reads about `bytes`, and may be called twice.
+    pub async fn put_segment<Transactions: Iterator<Item = Transaction>>(
         &self,
         timeline: Timeline,
         (tick, tenure): (Tick, Tenure),
-        transactions: impl Iterator<Item = Transaction> + Send + 'static,
+        bytes: usize,
+        transactions: impl FnOnce() -> Transactions + Clone + Send + 'static,
     ) -> Result<Option<Value>, Error> {
-        const UNPOISONED: &str = "a panic has failed the put";
-        let portions = Arc::new(Mutex::new(Portions::default()));
-        let noted = portions.clone();
-        let transactions = transactions.inspect(move |it| noted.lock().expect(UNPOISONED).note(it));
-        self.put(timeline, Name::Segment(tick, tenure), transactions).await?;
-        let portions = mem::take(&mut *portions.lock().expect(UNPOISONED));
+        let path = Name::Segment(tick, tenure).path(timeline);
+        let seed = self.seed(&path);
+        let pack = move |is_wanted: &AtomicBool| {
+            let mut portions = Portions::default();
+            let wanted = transactions().take_while(|_| is_wanted.load(Ordering::Relaxed));
+            (packing::pack(wanted.inspect(|it| portions.note(it)), seed), portions)
+        };
+        let is_long = bytes >= SPARE_TIME_BYTES_MIN;
+        let pack = move || if is_long { SPARE_TIME.run(pack) } else { pack(&true.into()) };
+        let (object, portions) = compute(pack).await?;
+        self.put_packed(path, object).await?;
         let encoded = encode(&portions);
         if encoded.len() <= REPORTED_BYTES_MAX {
             return Ok(Some(encoded));

@@ -191,7 +191,10 @@ fn run_on_its_thread(command: Command) -> Result<ExitCode> {
     if !matches!(command, Command::Worker(_)) {
         return run(command);
     }
-    let network = thread::Builder::new().name("network".to_owned()).spawn(|| run(command))?;
+    let network = thread::Builder::new().name("network".to_owned()).spawn(|| {
+        leaseflow_net::scheduling::be_prompt_alone();
+        run(command)
+    })?;
     network.join().expect("a panic stops the process")
 }
 

@@ -2,12 +2,13 @@
 //!
 //! [`wire`] frames messages, [`tls`] secures the connections under them, and
 //! [`access`] decides who may do what at an HTTP port. [`names`] dials, and [`fan_out`] waits for
-//! many calls at once.
+//! many calls at once. [`scheduling`] gets a core for the threads that carry them.
 
 pub mod access;
 pub mod fan_out;
 pub mod lines;
 pub mod names;
+pub mod scheduling;
 pub mod text;
 pub mod tls;
 pub mod wire;

@@ -13,11 +13,16 @@ use leaseflow_protocol::version::{ClusterVersion, Versions};
 use crate::control::healing::state::HealingConfig;
 use crate::net::directory::Directory;
 use crate::shape::{ClusterId, Identity, NodeIndex, Shape, Tier};
+use crate::storage::Census;
 
 const SHARED_MEMORY: &str = "/dev/shm";
 /// What a busy node takes besides its records: the ends of its logs, compactions' buffers, threads'
 /// heaps, and what was freed a moment ago.
 const OVERHEAD_MIB: usize = 256;
+/// With fewer bits of filter for each key, many new keys cost reads of the generations' files.
+pub(crate) const FILTER_BITS_MIN: usize = 9;
+/// Filters grow by whole bits for each cell, and so do not use all their room.
+const ADVISED_FILTER_BITS: usize = 12;
 const BUFFER_BYTES_MIN: usize = 1 << 20;
 const BUFFER_BYTES_MAX: usize = 128 << 20;
 
@@ -127,9 +132,20 @@ impl NodeConfig {
         self.bytes_for_reading() - self.block_cache_bytes()
     }
 
-    /// The most of those two that the generations' filters may take.
-    pub fn filter_bytes_max(&self) -> usize {
+    /// The most of those two that the generations' filters and indexes may take.
+    pub fn generations_bytes_max(&self) -> usize {
         self.bytes_for_reading() / 4 * 3
+    }
+
+    /// A `cache_mib` with room for these generations, if this one has too little.
+    pub(crate) fn cache_mib_needed(&self, generations: Census) -> Option<usize> {
+        let Census { keys, filter_bytes, index_bytes } = generations;
+        let needed_bytes = keys * ADVISED_FILTER_BITS / 8 + index_bytes;
+        let has_room = |&cache_mib: &usize| {
+            Self { cache_mib, ..self.clone() }.generations_bytes_max() >= needed_bytes
+        };
+        let mut larger = (self.cache_mib / 64 + 1..).map(|steps| 64 * steps);
+        (8 * filter_bytes < FILTER_BITS_MIN * keys).then(|| larger.find(has_room))?
     }
 
     /// A sixth is left for what the allocator adds to them.
@@ -249,4 +265,24 @@ const MEMORY_FILE_SYSTEMS: [u32; 2] = [0x0102_1994, 0x8584_58f6];
 /// Whether a restart of the machine empties `directory`.
 pub fn is_in_memory(directory: &Path) -> io::Result<bool> {
     Ok(MEMORY_FILE_SYSTEMS.contains(&(rustix::fs::statfs(directory)?.f_type as u32)))
+}
+
+#[test]
+fn under_nine_bits_a_key_the_status_names_a_cache_that_has_room_for_the_filters() {
+    let (anywhere, keys) = (SocketAddr::from(([127, 0, 0, 1], 0)), 80_000_000);
+    let peers = vec![String::new(); 3];
+    let mut config = NodeConfig::new(ClusterId(1), 0, PathBuf::new(), peers, anywhere, anywhere);
+    let census =
+        |bits: usize| Census { keys, filter_bytes: keys / 8 * bits, index_bytes: keys / 5 };
+    assert_eq!([Census::default(), census(9)].map(|it| config.cache_mib_needed(it)), [None; 2]);
+    let cache_mib_needed = config.cache_mib_needed(census(8));
+    config.set_cache_mib(cache_mib_needed.unwrap());
+    let bits = 8 * (config.generations_bytes_max() - keys / 5) / keys;
+    assert!((12..14).contains(&bits), "{bits}");
+
+    let identity = Identity { cluster: config.cluster, shape: config.shape, index: 0 };
+    let status = crate::NodeStatus::new("store-0", None, identity);
+    let statuses = [(0, Ok(crate::NodeStatus { cache_mib_needed, ..status }))].into();
+    let advice = crate::health(&statuses, |_| None).remove(0).advice.concat();
+    assert!(advice.contains(&format!("a cache-mib of {} or more", config.cache_mib)), "{advice}");
 }

@@ -31,6 +31,7 @@ pub struct Metrics {
     pub snapshots_installed: Counter,
     pub faults: Counter,
     pub room: Arc<Mutex<Option<Room>>>,
+    pub(crate) cache_mib_needed: Arc<Mutex<Option<usize>>>,
     filter_keys: ByPart<Gauge>,
     filter_bits_per_key: ByPart<Gauge<f64, AtomicU64>>,
     index_bytes: Gauge,
@@ -54,6 +55,7 @@ impl Metrics {
             snapshots_installed: Counter::default(),
             faults: Counter::default(),
             room: Arc::default(),
+            cache_mib_needed: Arc::default(),
             filter_keys: Family::default(),
             filter_bits_per_key: Family::default(),
             index_bytes: Gauge::default(),
@@ -68,8 +70,9 @@ impl Metrics {
         self.log_sync_seconds.get_or_create(&[("log", tier.name())]).clone()
     }
 
-    pub(crate) fn note_filters(&self, budget: &CacheBudget) {
+    pub(crate) fn note_filters(&self, budget: &CacheBudget, config: &NodeConfig) {
         let total = budget.total();
+        *self.cache_mib_needed.lock() = config.cache_mib_needed(total.generations);
         self.index_bytes.set(total.generations.index_bytes as i64);
         for (part, census) in [("mutable", total.mutable), ("generations", total.generations)] {
             let label = [("part", part)];
@@ -89,6 +92,7 @@ impl Metrics {
             snapshots_installed,
             faults,
             room,
+            cache_mib_needed: _,
             filter_keys,
             filter_bits_per_key,
             index_bytes,

@@ -20,7 +20,7 @@ pub use crate::raft::log::commit::Committer;
 pub use crate::raft::log::index::{Index, Landmark};
 pub use crate::rollback::creation::Creation;
 pub use crate::rollback::notes::Notes;
-pub use crate::scheduling::{SmallSteps, be_prompt, give_way, giving_way};
+pub use crate::scheduling::{SmallSteps, give_way, giving_way};
 pub use crate::shape::{Group, Identity, Tier};
 pub use crate::state_machine::listing::UNREAD;
 pub use crate::state_machine::{CacheBudget, StateMachine, encode_answer};

@@ -9,6 +9,7 @@ use leaseflow_protocol::store::Unavailable;
 use leaseflow_protocol::version::Program;
 use serde::{Deserialize, Serialize};
 
+use crate::config::FILTER_BITS_MIN;
 use crate::control::healing::state::Silence;
 use crate::control::splits::key_range::{KeyRange, Stage};
 use crate::health::detector::Suspicion;
@@ -45,6 +46,9 @@ pub struct NodeStatus {
     /// Unless it is not running.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub room: Option<Room>,
+    /// The `cache-mib` that its keys need, if it has too little memory for their filters.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cache_mib_needed: Option<usize>,
     /// How long a write to its log has been under way, if that is far too long.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub hung_ms: Option<u64>,
@@ -205,6 +209,7 @@ impl NodeStatus {
             healing: None,
             suspicions,
             room: None,
+            cache_mib_needed: None,
         }
     }
 
@@ -311,6 +316,14 @@ pub fn health(
         let advice = groups.clone().filter_map(|group| group.advice.clone()).unique();
         let advice = advice.chain(status.filter(|it| it.is_short_of_room()).map(|it| {
             format!("the disk of {} is nearly full; grow it, or add store nodes", it.name)
+        }));
+        let advice = advice
+            .chain(status.and_then(|NodeStatus { name, cache_mib_needed, .. }| {
+            Some(format!(
+                "{name} has under {FILTER_BITS_MIN} bits of filter for each key, so new keys cost \
+                 reads of its disk; restart it with a cache-mib of {} or more, or add store nodes",
+                (*cache_mib_needed)?
+            ))
         }));
         StoreHealth {
             name: status.map_or_else(|| format!("store-{index}"), |status| status.name.clone()),

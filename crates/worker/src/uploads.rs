@@ -110,8 +110,8 @@ impl Uploads {
         let UploadId { timeline, tick, tenure } = upload.id;
         let put = async {
             let archive = self.open(&upload.archive).await?;
-            let transactions = upload.into_transactions();
-            archive.put_segment(timeline, (tick, tenure), transactions).await
+            let (bytes, transactions) = (upload.size_bytes(), || upload.into_transactions());
+            archive.put_segment(timeline, (tick, tenure), bytes, transactions).await
         };
         let stored = put.await.inspect_err(|error| self.note_failure(error));
         stored.map_or(UploadOutcome::Failed, |portions| UploadOutcome::Stored { portions })

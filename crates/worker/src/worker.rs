@@ -61,7 +61,9 @@ impl Thread {
     fn start(name: &str, before_parking: impl Fn() + Send + Sync + 'static) -> io::Result<Self> {
         let mut builder = runtime::Builder::new_multi_thread();
         builder.worker_threads(1).thread_name(name).on_thread_park(before_parking).enable_all();
-        Ok(Self(Some(builder.build()?)))
+        let runtime = builder.build()?;
+        runtime.spawn(async { leaseflow_net::scheduling::be_prompt_alone() });
+        Ok(Self(Some(runtime)))
     }
 
     fn handle(&self) -> Handle {

@@ -30,7 +30,7 @@ pub struct UploadId {
 }
 
 /// A segment for the shell to put in the archive. It must then call `Engine::handle_uploaded`.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Upload {
     /// Which.
     pub id: UploadId,
@@ -53,6 +53,11 @@ pub enum UploadOutcome {
 }
 
 impl Upload {
+    /// Of the journal entries that its transactions are read from.
+    pub fn size_bytes(&self) -> usize {
+        self.entries.iter().map(|entry| entry.len()).sum()
+    }
+
     /// Walking these is work for another thread than the engine's.
     pub fn into_transactions(self) -> impl Iterator<Item = Transaction> {
         let read = move |entry: &Value| {

@@ -4,7 +4,8 @@ use std::io;
 use std::thread::JoinHandle;
 
 use futures::executor;
-use leaseflow_store::parts::{Committer, Tier, be_prompt, spawn};
+use leaseflow_net::scheduling::be_prompt;
+use leaseflow_store::parts::{Committer, Tier, spawn};
 use tokio::sync::mpsc;
 
 /// One for each tier's committer.

@@ -20,12 +20,13 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::BoxStream;
+use leaseflow_net::scheduling::be_prompt;
 use leaseflow_net::tls::{Port, Transport};
 use leaseflow_protocol::version::Versions;
 use leaseflow_store::parts::{
     CLAIM_READERS_MAX, CacheBudget, Connection, Context, DIAL_TIMEOUT, GROUP_HELPERS_MAX,
-    HealingState, Host, Metrics, Opened, OwnBoot, Purpose, Tier, be_prompt, blocking,
-    runtime_of_one_thread, spawn, tuned,
+    HealingState, Host, Metrics, Opened, OwnBoot, Purpose, Tier, blocking, runtime_of_one_thread,
+    spawn, tuned,
 };
 use leaseflow_store::{Error, NodeConfig, NodeStatus};
 use parking_lot::Mutex;
@@ -262,7 +263,7 @@ impl Supervisor {
                 loop {
                     tokio::time::sleep(RECLAIM_INTERVAL).await;
                     note_progress();
-                    host.note_filters();
+                    host.note_filters(&self.config);
                     let disk = disk.clone();
                     blocking(move || disk.reclaim()).await?;
                 }

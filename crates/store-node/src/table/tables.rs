@@ -43,7 +43,7 @@ impl Tables {
         node: &NodeConfig,
         suspects: Suspects,
     ) -> io::Result<Self> {
-        let mut generations = Settings::new(node.buffer_bytes_max(), node.filter_bytes_max());
+        let mut generations = Settings::new(node.buffer_bytes_max(), node.generations_bytes_max());
         generations.volume = volume;
         let root = data.join("tables");
         fs::create_dir_all(&root)?;
@@ -128,8 +128,8 @@ impl Tables {
     }
 
     pub(crate) fn reclaim(&self) {
-        // The row cache pays for the rest of the generations' filters.
-        let paid_bytes = (self.generations.filter_bytes() / 3).min(self.block_cache_bytes / 8 * 7);
+        // The row cache pays for the rest of the generations' filters and indexes.
+        let paid_bytes = (self.generations.memory_bytes() / 3).min(self.block_cache_bytes / 8 * 7);
         self.tuning.cache.clone().set_capacity(self.block_cache_bytes - paid_bytes);
         let mut paced_deletion = self.paced_deletion.lock();
         paced_deletion.work();

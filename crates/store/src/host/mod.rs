@@ -26,6 +26,7 @@ use tokio::time::{interval, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::client::Router;
+use crate::config::NodeConfig;
 use crate::control::healing::controller::control;
 use crate::control::placement::PlacementMap;
 use crate::net::{Connection, Introduction, Purpose, Service, Testimony};
@@ -117,8 +118,8 @@ impl Host {
         Ok(Opened { host: Arc::new(host), committers })
     }
 
-    pub fn note_filters(&self) {
-        self.context.metrics.note_filters(&self.context.cache_budget);
+    pub fn note_filters(&self, config: &NodeConfig) {
+        self.context.metrics.note_filters(&self.context.cache_budget, config);
     }
 
     /// Makes room for the groups that are new to the placement map, and returns those slots.
@@ -300,6 +301,7 @@ impl Host {
             healing: self.context.healing.report.lock().clone(),
             suspicions: self.context.directory.detector.suspicions(),
             room: *self.context.metrics.room.lock(),
+            cache_mib_needed: *self.context.metrics.cache_mib_needed.lock(),
             ..NodeStatus::new(name, zone.clone(), *identity)
         }
     }

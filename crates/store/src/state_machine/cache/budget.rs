@@ -1,7 +1,8 @@
 //! The memory that all of a node's caches share.
 //!
 //! Filters come first, since a new key that one cannot answer for costs a read of every sorted run.
-//! Rows get what is left. Both are divided among the slots that the node has now.
+//! Rows get what is left, of which the generations take three quarters at most. Both are divided
+//! among the slots that the node has now.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -40,7 +41,7 @@ pub(crate) struct Share {
 impl Share {
     /// The tables' block cache pays for the rest.
     fn paid_bytes(&self) -> usize {
-        self.generations.filter_bytes / 3 * 2 + self.generations.index_bytes
+        (self.generations.filter_bytes + self.generations.index_bytes) / 3 * 2
     }
 }
 

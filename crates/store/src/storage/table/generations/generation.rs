@@ -17,7 +17,7 @@ use super::fuse::Geometry;
 use super::lane::Lane;
 use crate::codec::decode;
 
-/// A filter that is not in memory is read a page at a time.
+/// A filter that is not whole in memory is read a page at a time.
 pub(super) const PAGE_CELLS: usize = 256;
 const PAGE_BYTES: usize = 2 * PAGE_CELLS + CHECKSUM_BYTES;
 /// How much of a file is read at once, when all of it is wanted.
@@ -150,11 +150,9 @@ impl Generation {
         self.starts(self.block_count()).0.into()..self.listed.index_offset
     }
 
-    /// Fills `cells` with the filter's.
-    pub(super) fn read_filter<'a>(
-        &self,
-        mut cells: impl Iterator<Item = &'a mut u16>,
-    ) -> io::Result<()> {
+    /// Gives `take` each place of the filter, and its cell.
+    pub(super) fn read_filter(&self, mut take: impl FnMut(usize, u16)) -> io::Result<()> {
+        let mut places = 0..self.geometry.cells();
         let mut piece = Vec::new();
         for bytes in pieces_of(self.filter_bytes()) {
             self.file.read(bytes.clone(), &mut piece)?;
@@ -162,8 +160,8 @@ impl Generation {
                 let page = page.split_last_chunk().filter(|it| checksum(it.0, offset) == *it.1);
                 let stored = page.ok_or_else(|| self.file.damaged())?.0.as_chunks().0.iter();
                 stored
-                    .zip(&mut cells)
-                    .for_each(|(stored, cell)| *cell = u16::from_le_bytes(*stored));
+                    .zip(&mut places)
+                    .for_each(|(it, place)| take(place, u16::from_le_bytes(*it)));
             }
         }
         Ok(())

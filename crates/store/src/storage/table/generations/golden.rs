@@ -44,8 +44,8 @@ fn rows(per_lane: u64) -> Rows {
     iproduct!(Lane::ALL, 1..=per_lane).map(row).collect()
 }
 
-fn settings(filter_bytes_max: usize) -> Arc<Settings> {
-    let settings = Settings { sealed_rows: SEALED_ROWS, filter_bytes_max, ..tiny_settings() };
+fn settings(memory_bytes_max: usize) -> Arc<Settings> {
+    let settings = Settings { sealed_rows: SEALED_ROWS, memory_bytes_max, ..tiny_settings() };
     settings.handle_version_floor(ClusterVersion::GENERATIONS);
     settings.into()
 }
@@ -59,9 +59,9 @@ fn save(rows: &Rows) -> Saved {
     (mutable.rows.lock().clone(), files.collect())
 }
 
-fn check((mutable, files): Saved, per_lane: u64, filter_bytes_max: usize) {
+fn check((mutable, files): Saved, per_lane: u64, memory_bytes_max: usize) {
     let files = files.into_iter().map(|(number, file)| (number, file.into())).collect();
-    let ((table, _), rows) = (stage((mutable, files), &settings(filter_bytes_max)), rows(per_lane));
+    let ((table, _), rows) = (stage((mutable, files), &settings(memory_bytes_max)), rows(per_lane));
     assert_eq!(table.census_of_generations().keys, rows.len());
     assert!(rows.iter().all(|(key, row)| table.get(key).unwrap().as_ref() == Some(row)));
     assert!(table.clone().cursor(&[]).map(Result::unwrap).eq(rows));
@@ -82,8 +82,8 @@ fn saved_generations_read_the_same_with_their_filters_in_memory_or_not() {
         if sample.bytes.is_empty() {
             return encode(&save(&rows(sample.value())));
         }
-        for filter_bytes_max in [0, usize::MAX] {
-            check(decode(&sample.bytes).unwrap(), sample.value(), filter_bytes_max);
+        for memory_bytes_max in [0, usize::MAX] {
+            check(decode(&sample.bytes).unwrap(), sample.value(), memory_bytes_max);
         }
         sample.bytes.clone()
     });

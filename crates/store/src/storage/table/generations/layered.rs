@@ -79,17 +79,15 @@ impl Layered {
         &self.shared.parts
     }
 
-    fn start_tending(&self) {
+    /// Says whether there is a thread.
+    fn start_tending(&self) -> bool {
         let mut thread = self.thread.lock();
         if thread.is_none() && self.parts().settings.has_threads {
             let (shared, tender) = (self.shared.clone(), self.tender.clone());
             let work = move || keep_tending(&shared, &mut tender.lock());
             *thread = threads::spawn("generations", work).ok();
         }
-        if thread.is_none() {
-            // A failure that matters fails the next write too.
-            (0..STEPS_PER_CHECKPOINT).all(|_| self.tend().unwrap_or(false));
-        }
+        thread.is_some()
     }
 
     fn rows(self: Arc<Self>, key: &[u8], direction: Direction) -> Cursor {
@@ -128,7 +126,9 @@ impl Layered {
 fn keep_tending(shared: &Shared, tender: &mut Tender) {
     threads::lower_priority();
     while !shared.is_closing.load(Relaxed) {
-        match tender.step(shared) {
+        let may_tend = shared.parts.settings.is_allowed() && shared.leave.lock().records.is_some();
+        let refit = || shared.parts.refit_filters().map(|()| false);
+        match if may_tend { tender.step(shared) } else { refit() } {
             Ok(true) => {}
             Ok(false) => thread::park_timeout(TENDING_INTERVAL),
             // Damage has been reported, and a failed write to the mutable part fails the next too.
@@ -232,8 +232,9 @@ impl Table for Layered {
         (leave.records, leave.asked) = (Some(records.into()), compactions);
         leave.pass_on(self.parts());
         drop(leave);
-        if self.parts().settings.is_allowed() {
-            self.start_tending();
+        if self.parts().settings.is_allowed() && !self.start_tending() {
+            // A failure that matters fails the next write too.
+            (0..STEPS_PER_CHECKPOINT).all(|_| self.tend().unwrap_or(false));
         }
     }
 
@@ -278,6 +279,11 @@ impl Table for Layered {
 
     fn adopt(&self) -> io::Result<()> {
         self.arrival.lock().take().iter().try_for_each(Arrival::check_whole)?;
-        self.parts().mutable.adopt()
+        self.parts().mutable.adopt()?;
+        // The tables that open next may need some of its filters' memory.
+        if self.census_of_generations().keys > 0 {
+            self.start_tending();
+        }
+        Ok(())
     }
 }

@@ -13,6 +13,7 @@ use leaseflow_protocol::version::ClusterVersion;
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 
+use super::allowance::Portion;
 use super::files::{Files, Stored};
 use super::generation::{Generation, Listed};
 use super::lane::deadline_ms_of;
@@ -73,6 +74,7 @@ pub(super) struct Parts {
     pub files: Arc<dyn Files>,
     pub mutable: Arc<dyn Table>,
     pub settings: Arc<Settings>,
+    portion: Portion,
     next_number: AtomicU64,
     /// [`Sweeps::first_deadline_ms`], for those who cannot wait for the writer.
     pub first_deadline_ms: Mutex<Option<u64>>,
@@ -100,7 +102,8 @@ impl Parts {
         let Manifest { files: listed, sweeps } = manifest.unwrap_or_default();
         let open = |it: &Listed| Generation::open(Stored::open(&files, it.number)?, *it);
         let all = listed.iter().map(|it| open(it).map(Arc::new)).collect::<io::Result<Vec<_>>>()?;
-        current.set(View::default().changed(&[], &all, &settings)?);
+        let portion = Portion::new(settings.clone());
+        current.set(View::default().changed(&[], &all, (&portion, &settings))?);
         let numbers = files.numbers()?;
         let unlisted =
             numbers.iter().filter(|number| listed.iter().all(|it| it.number != **number));
@@ -108,7 +111,16 @@ impl Parts {
         let next_number = numbers.iter().max().map_or(0, |last| last.saturating_add(1)).into();
         let first_deadline_ms = sweeps.first_deadline_ms.into();
         let writing = Mutex::new(Writing { sweeps, has_manifest, has_failed: false });
-        Ok(Self { current, files, mutable, settings, next_number, first_deadline_ms, writing })
+        Ok(Self {
+            current,
+            files,
+            mutable,
+            settings,
+            portion,
+            next_number,
+            first_deadline_ms,
+            writing,
+        })
     }
 
     pub(super) fn create_file(&self) -> io::Result<Stored> {
@@ -118,6 +130,11 @@ impl Parts {
     pub(super) fn begin_writing(&self) -> io::Result<MutexGuard<'_, Writing>> {
         let writing = Some(self.writing.lock()).filter(|writing| !writing.has_failed);
         writing.ok_or_else(|| io::Error::other("an earlier write to the table has failed"))
+    }
+
+    /// Only the tender may call it, since no file may be deleted meanwhile.
+    pub(super) fn refit_filters(&self) -> io::Result<()> {
+        self.current.refit(&self.settings, || self.begin_writing())
     }
 
     /// Reads the mutable part, and gives the view that goes with what was read.
@@ -137,7 +154,11 @@ impl Parts {
         added: &[Arc<Generation>],
         changes: Vec<(&[u8], Change<'_>)>,
     ) -> io::Result<()> {
-        self.current.set(self.current.get().changed(&[], added, &self.settings)?);
+        self.current.set(self.current.get().changed(
+            &[],
+            added,
+            (&self.portion, &self.settings),
+        )?);
         writing.has_manifest |= !added.is_empty();
         self.write(writing, &self.current.get(), changes)
     }
@@ -150,7 +171,7 @@ impl Parts {
     ) -> io::Result<()> {
         let mut writing = self.begin_writing()?;
         let before = self.current.get();
-        let after = before.changed(gone, added, &self.settings)?;
+        let after = before.changed(gone, added, (&self.portion, &self.settings))?;
         self.current.set(before.expecting(added));
         self.write(&mut writing, &after, Vec::new())?;
         self.mutable.flush().inspect_err(|_| writing.has_failed = true)?;

@@ -18,7 +18,9 @@
 //! Rows come in by [`intake`] or by a [`sweep`], and [`tending`] merges and drops them. A [`view`]
 //! finds a key's generation by its [`fuse`] filter, and [`transfer`] sends generations as files.
 
+mod allowance;
 mod block;
+mod cells;
 pub(crate) mod files;
 mod fuse;
 mod generation;

@@ -1,13 +1,14 @@
 //! What the generations of all a node's tables share. Only the version affects what is correct.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use leaseflow_protocol::version::ClusterVersion;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
+use super::allowance::Allowance;
 use crate::storage::volume::Volume;
 
 /// Sealing takes about this much memory for each row, and may take as much as one buffer.
@@ -33,9 +34,9 @@ pub struct Settings {
     pub(super) patience: Duration,
     /// A simulation has no threads, so there a table is tended at its checkpoints.
     pub(super) has_threads: bool,
-    /// Filters that do not fit are read from their files.
-    pub(super) filter_bytes_max: usize,
-    pub(super) filter_bytes: Arc<AtomicUsize>,
+    /// For filters and indexes. Filters [shrink](super::allowance) to fit.
+    pub(super) memory_bytes_max: usize,
+    pub(super) allowance: Mutex<Allowance>,
     pub(super) merge_turns: Semaphore,
     /// A table has its rows twice until its sweep ends.
     pub(super) sweep_turn: Arc<Semaphore>,
@@ -46,7 +47,7 @@ pub struct Settings {
 }
 
 impl Settings {
-    pub fn new(buffer_bytes_max: usize, filter_bytes_max: usize) -> Self {
+    pub fn new(buffer_bytes_max: usize, memory_bytes_max: usize) -> Self {
         Self {
             young_rows_min: 1 << 10,
             young_count_max: 48,
@@ -55,8 +56,8 @@ impl Settings {
             idle: Duration::from_secs(60),
             patience: Duration::from_secs(300),
             has_threads: true,
-            filter_bytes_max,
-            filter_bytes: Arc::default(),
+            memory_bytes_max,
+            allowance: Mutex::default(),
             merge_turns: Semaphore::new(MERGES_MAX),
             sweep_turn: Semaphore::new(1).into(),
             arrival_turn: Mutex::default(),
@@ -76,9 +77,5 @@ impl Settings {
 
     pub(super) fn is_allowed(&self) -> bool {
         self.is_allowed.load(Ordering::Relaxed)
-    }
-
-    pub fn filter_bytes(&self) -> usize {
-        self.filter_bytes.load(Ordering::Relaxed)
     }
 }

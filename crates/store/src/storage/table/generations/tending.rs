@@ -96,6 +96,7 @@ struct Note {
 impl Tender {
     /// Does the most pressing chore. Says whether there was any.
     pub(super) fn step(&mut self, shared: &Shared) -> io::Result<bool> {
+        shared.parts.refit_filters()?;
         let (all, leave) =
             (shared.parts.current.get().generations.clone(), shared.leave.lock().clone());
         self.notes.retain(|number, _| all.iter().any(|it| it.file.number == *number));

@@ -175,9 +175,43 @@ fn receive(rows: Cursor, settings: &Arc<Settings>) -> io::Result<(Arc<Layered>, 
     Ok((table, mutable))
 }
 
+fn whole_filter_bytes(mutable: &Mutable) -> usize {
+    mutable.current.get().generations.iter().map(|it| 2 * it.geometry.cells()).sum()
+}
+
+#[test]
+fn the_filters_of_all_tables_shrink_bit_by_bit_to_fit_and_grow_again_and_miss_no_key() {
+    let settings = Arc::new(Settings { memory_bytes_max: 6000, ..tiny_settings() });
+    settings.handle_version_floor(ClusterVersion::GENERATIONS);
+    let [(quiet, mutable), (busy, _)] = [(); 2].map(|()| stage(Default::default(), &settings));
+    quiet.adopt().and(busy.adopt()).unwrap();
+    let [mut quiet_traffic, mut busy_traffic] = [0, 1].map(|seed| Traffic::new(seed, 6));
+    let keys = quiet_traffic.create(&*quiet, 8, None).unwrap();
+    settle(&quiet);
+    let bits = || {
+        quiet.tend().unwrap();
+        let is_found = |key: &Key| quiet.may_be_in_generations(key.space(), key.stable_hash());
+        assert!(keys.iter().all(is_found));
+        quiet_traffic.clone().check(quiet.clone()).unwrap();
+        16 * quiet.census_of_generations().filter_bytes / whole_filter_bytes(&mutable)
+    };
+    let mut widths = vec![bits()];
+    while widths.last() != Some(&0) {
+        busy_traffic.create(&*busy, 8, None).unwrap();
+        settle(&busy);
+        widths.push(bits());
+        let both = quiet.census_of_generations() + busy.census_of_generations();
+        assert!(both.filter_bytes + both.index_bytes <= settings.memory_bytes_max);
+    }
+    widths.dedup();
+    assert_eq!(widths, Vec::from_iter((0..=16).rev()));
+    busy_traffic.check(busy).unwrap();
+    assert_eq!(bits(), 16, "the busy table has been dropped");
+}
+
 #[test]
 fn no_key_is_lost_or_comes_back_through_a_migration_expiries_crashes_and_transfers() {
-    let (mut most_sealed, mut most_unshelved) = (0, 0);
+    let (mut most_sealed, mut has_shrunk) = (0, false);
     for seed in 0..24 {
         let (settings, mut traffic) =
             (settings_at(ClusterVersion::HEARTBEATS), Traffic::new(seed, 6));
@@ -207,7 +241,7 @@ fn no_key_is_lost_or_comes_back_through_a_migration_expiries_crashes_and_transfe
             let view = mutable.current.get();
             most_sealed =
                 most_sealed.max(view.generations.iter().filter(|it| it.summary.is_sealed).count());
-            most_unshelved = most_unshelved.max(view.unshelved.len());
+            has_shrunk |= view.census().filter_bytes < whole_filter_bytes(&mutable);
             match traffic.random.random_range(0..12) {
                 0 if settings.is_allowed() => {
                     (table, mutable) =
@@ -219,7 +253,7 @@ fn no_key_is_lost_or_comes_back_through_a_migration_expiries_crashes_and_transfe
             }
         }
     }
-    assert!(most_sealed > 8 && most_unshelved > 0);
+    assert!(most_sealed > 8 && has_shrunk);
 }
 
 #[test]
@@ -297,7 +331,7 @@ fn deleted_keys_and_the_slots_of_a_child_give_back_their_files_and_their_memory(
     traffic.overwrite(&*table, &keys, None).unwrap();
     settle(&table);
     assert_eq!((mutable.files.contents().len(), mutable.read().len()), (0, 2));
-    assert_eq!(table.shared.parts.settings.filter_bytes(), 0);
+    assert_eq!(table.shared.parts.settings.memory_bytes(), 0);
 
     let keys = Vec::from_iter((0..10).flat_map(|_| traffic.create(&*table, 5, None).unwrap()));
     table.drop_ranges(&rows_of_slots(0..512)).unwrap();

@@ -1,17 +1,19 @@
 //! A table's generations at one moment, and which of them has a key.
 //!
 //! Filters of one geometry are interleaved on a *shelf*, so that three cache lines answer for all.
+//! A shelf has only the [bits](super::allowance) that there is room for, and a file confirms a match.
 
 use std::cell::LazyCell;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use itertools::izip;
 use leaseflow_machines::Records;
 use leaseflow_protocol::{FencingToken, Lines, Space};
 use parking_lot::RwLock;
 
+use super::allowance::Portion;
+use super::cells::{CELL_BITS, Cells};
 use super::fuse::Geometry;
 use super::generation::Generation;
 use super::settings::Settings;
@@ -41,6 +43,28 @@ impl Current {
         let _old = std::mem::replace(&mut *self.view.write(), view.into());
     }
 
+    /// Gives each shelf the bits that there is now room for. The table's writer is held up, by
+    /// `lock`, only to put a new shelf in place. One that has changed meanwhile is left for next time.
+    pub(super) fn refit<T>(
+        &self,
+        settings: &Settings,
+        lock: impl Fn() -> io::Result<T>,
+    ) -> io::Result<()> {
+        let shelves = self.get().shelves.clone();
+        for (place, old) in shelves.into_iter().enumerate() {
+            let bits = settings.cell_bits(old.geometry);
+            if bits != old.cells.bits {
+                let (new, _writing) = (Shelf::of(old.members.clone(), None, bits)?, lock()?);
+                let mut view = View::clone(&self.get());
+                if view.shelves.get(place).is_some_and(|it| Arc::ptr_eq(it, &old)) {
+                    view.shelves[place] = new;
+                    self.set(view);
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Whether the mutable part may drop a row: it is obsolete, and hides no other (G3).
     pub fn lets_go(&self, row_key: &[u8], row: &[u8], records: &Records) -> bool {
         if !is_obsolete_row(row_key, row, records) {
@@ -59,8 +83,6 @@ pub(super) struct View {
     /// Not yet read, but perhaps listed already.
     pub coming: Vec<Arc<Generation>>,
     shelves: Vec<Arc<Shelf>>,
-    /// Those whose filters found no room in memory.
-    pub unshelved: Vec<Arc<Generation>>,
 }
 
 struct Shelf {
@@ -68,23 +90,19 @@ struct Shelf {
     geometry: Geometry,
     token_max: FencingToken,
     members: Vec<Arc<Generation>>,
-    /// For each place, a cell for each member.
-    cells: Vec<u16>,
-    paid_from: Arc<AtomicUsize>,
+    cells: Cells,
 }
 
 impl View {
     /// It never waits for the disk.
     pub(super) fn may_have(&self, space: Space, hash: u64) -> bool {
-        let mut shelves = self.shelves_of(space as u8);
-        shelves.any(|shelf| shelf.has_match(hash))
-            || self.unshelved.iter().any(|it| it.summary.lane.space() == space)
+        self.shelves_of(space as u8).any(|shelf| shelf.matches(hash) != 0)
     }
 
     /// Notes the lines that [`Self::may_have`] reads.
     pub(super) fn locate(&self, space: u8, hash: u64, lines: &mut Lines) {
         for shelf in self.shelves_of(space) {
-            for cells in shelf.probe(hash).0 {
+            for cells in shelf.geometry.probe(hash).0.map(|place| shelf.cells.at(place)) {
                 lines.add(cells.as_ptr(), size_of_val(cells));
             }
         }
@@ -113,25 +131,16 @@ impl View {
     ) -> io::Result<Option<T>> {
         let [space, _, _, ..] = *key else { return Ok(None) };
         let hash = LazyCell::new(|| hash_of(key));
-        for shelf in self.shelves_of(space) {
-            if shelf.token_max >= token && shelf.has_match(*hash) {
-                for (is_match, generation) in shelf.matches(*hash).zip(&shelf.members) {
-                    if is_match
-                        && generation.summary.token_max >= token
-                        && let Some(found) = ask(generation)?
-                    {
-                        return Ok(Some(found));
-                    }
+        for shelf in self.shelves_of(space).filter(|shelf| shelf.token_max >= token) {
+            let mut matches = shelf.matches(*hash);
+            while let Some(generation) = shelf.members.get(matches.trailing_zeros() as usize) {
+                matches &= matches - 1;
+                if generation.summary.token_max >= token
+                    && (shelf.cells.bits == CELL_BITS || generation.may_have(*hash)?)
+                    && let Some(found) = ask(generation)?
+                {
+                    return Ok(Some(found));
                 }
-            }
-        }
-        for generation in &self.unshelved {
-            if generation.summary.lane.space() as u8 == space
-                && generation.summary.token_max >= token
-                && generation.may_have(*hash)?
-                && let Some(found) = ask(generation)?
-            {
-                return Ok(Some(found));
             }
         }
         Ok(None)
@@ -144,7 +153,7 @@ impl View {
     pub(super) fn census(&self) -> Census {
         Census {
             keys: self.generations.iter().map(|it| it.summary.rows).sum(),
-            filter_bytes: self.shelves.iter().map(|it| size_of_val(&it.cells[..])).sum(),
+            filter_bytes: self.shelves.iter().map(|it| it.cells.size_bytes()).sum(),
             index_bytes: self.generations.iter().map(|it| it.index_bytes()).sum(),
         }
     }
@@ -153,29 +162,23 @@ impl View {
         Self { coming: coming.to_vec(), ..self.clone() }
     }
 
-    /// Without those that are `gone`, with the `added`, and with every filter that there is room for.
+    /// Without those that are `gone`, and with the `added`.
     pub(super) fn changed(
         &self,
         gone: &[Arc<Generation>],
         added: &[Arc<Generation>],
-        settings: &Settings,
+        (portion, settings): (&Portion, &Settings),
     ) -> io::Result<Self> {
         let kept = |all: &[Arc<Generation>]| {
             Vec::from_iter(all.iter().filter(|it| place_among(gone, it).is_none()).cloned())
         };
         let generations = [&kept(&self.generations), added].concat();
+        portion.set(&generations);
         let mut view = Self { generations, ..Self::default() };
         let mut plans = Vec::from_iter(self.shelves.iter().map(|it| (Some(it), kept(&it.members))));
         plans.retain(|(_, members)| !members.is_empty());
-        let mut room_bytes = settings.filter_bytes_max.saturating_sub(settings.filter_bytes());
-        for generation in [added, &kept(&self.unshelved)].concat() {
+        for generation in added.iter().cloned() {
             let bytes = generation.geometry.cells() * size_of::<u16>();
-            // The young are many, and small.
-            if bytes > room_bytes && generation.summary.is_sealed {
-                view.unshelved.push(generation);
-                continue;
-            }
-            room_bytes = room_bytes.saturating_sub(bytes);
             let kind = |it: &Generation| (it.summary.lane.space(), it.geometry);
             let width_max = SHELF_FILTERS_MAX.min(SHELF_BYTES_MAX / bytes);
             let mut shelves = plans.iter_mut().map(|(_, members)| members);
@@ -185,7 +188,8 @@ impl View {
             }
         }
         for (old, members) in plans {
-            view.shelves.push(Shelf::of(members, old, settings)?);
+            let bits = old.map_or(settings.cell_bits(members[0].geometry), |old| old.cells.bits);
+            view.shelves.push(Shelf::of(members, old, bits)?);
         }
         Ok(view)
     }
@@ -200,53 +204,28 @@ impl Shelf {
     fn of(
         members: Vec<Arc<Generation>>,
         old: Option<&Arc<Self>>,
-        settings: &Settings,
+        bits: usize,
     ) -> io::Result<Arc<Self>> {
         let kept = Vec::from_iter(members.iter().map_while(|it| place_among(&old?.members, it)));
         let (width, geometry) = (members.len(), members[0].geometry);
         if let Some(old) = old.filter(|old| old.members.len() == width && kept.len() == width) {
             return Ok(old.clone());
         }
-        let mut cells = vec![0; geometry.cells() * width];
-        if let Some(old) = old {
-            let places = cells.chunks_exact_mut(width).zip(old.cells.chunks(old.members.len()));
-            let span = kept[0]..kept[0] + kept.len();
-            if kept.iter().copied().eq(span.clone()) {
-                places.for_each(|(new, old)| new[..span.len()].copy_from_slice(&old[span.clone()]));
-            } else {
-                places
-                    .for_each(|(new, old)| izip!(new, &kept).for_each(|(new, at)| *new = old[*at]));
-            }
+        let (mut cells, mut column) = (Cells::new(geometry.cells(), width, bits), 0);
+        for (run, old) in kept.chunk_by(|one, next| one + 1 == *next).zip(old.iter().cycle()) {
+            cells.copy(column, &old.cells, run[0]..run[0] + run.len());
+            column += run.len();
         }
-        for (column, member) in members.iter().enumerate().skip(kept.len()) {
-            member.read_filter(cells[column..].iter_mut().step_by(width))?;
+        for (column, member) in members.iter().enumerate().skip(column) {
+            member.read_filter(|place, cell| cells.set(place, column, cell))?;
         }
-        let paid_from = settings.filter_bytes.clone();
-        paid_from.fetch_add(size_of_val(&cells[..]), Ordering::Relaxed);
         let token_max = members.iter().map(|it| it.summary.token_max).max().unwrap_or_default();
         let space = members[0].summary.lane.space();
-        Ok(Arc::new(Self { space, geometry, token_max, members, cells, paid_from }))
+        Ok(Arc::new(Self { space, geometry, token_max, members, cells }))
     }
 
-    fn probe(&self, hash: u64) -> ([&[u16]; 3], u16) {
-        let ((places, fingerprint), width) = (self.geometry.probe(hash), self.members.len());
-        (places.map(|place| &self.cells[place * width..][..width]), fingerprint)
-    }
-
-    /// Whether each member may have the key.
-    fn matches(&self, hash: u64) -> impl Iterator<Item = bool> {
-        let ([first, second, third], fingerprint) = self.probe(hash);
-        izip!(first, second, third).map(move |(a, b, c)| a ^ b ^ c == fingerprint)
-    }
-
-    /// With no early end, so that it is done with vectors.
-    fn has_match(&self, hash: u64) -> bool {
-        self.matches(hash).fold(false, |any, is_match| any | is_match)
-    }
-}
-
-impl Drop for Shelf {
-    fn drop(&mut self) {
-        self.paid_from.fetch_sub(size_of_val(&self.cells[..]), Ordering::Relaxed);
+    /// A bit for each member that may have the key.
+    fn matches(&self, hash: u64) -> u64 {
+        self.cells.matches(self.geometry.probe(hash))
     }
 }
