@@ -13,6 +13,8 @@ The rule that we kept: **every credential becomes a token on the one list.** So 
 | The engine compares each waiting request with the time | It puts an end in every forwarded request, and a comparison on a payment's path. |
 | **Each node's own clock at the door, and then a revocation** | Chosen. Any worker takes a token off the list once its own clock and the store's have both passed the end. A token with no end costs one test of an `Option`. |
 
+An independent check found the gap between those two: for up to a second after its end, a waiting watch was still given new results. The list that the engine goes by now names the tokens that have ended. It is made again at each end, so a request still carries no time.
+
 A token that has left the list cannot be told from a wrong one, yet "it expired at TIME" is the most useful thing to say. Keeping ended tokens for a day would have let them crowd the list. So the secret states its end. That is believed only to refuse it.
 
 The previous release refuses a token with a field that it does not know. That is what we want: it can never take a token that ends for one that does not.

@@ -316,6 +316,8 @@ pub struct GoodTokens {
     pub revision: u64,
     /// Its tokens'.
     pub hashes: BTreeSet<TokenHash>,
+    /// Those of them whose end has come, by this node's clock.
+    pub ended: BTreeSet<TokenHash>,
 }
 
 /// The SHA-256 of the public key of each certificate that has been revoked.
@@ -336,10 +338,10 @@ impl Bearer {
             let revoked = || Problem::new(Code::Unauthenticated, message);
             return (!keys.contains(&self.hash)).then_some(()).ok_or_else(revoked);
         }
-        let GoodTokens { revision, hashes } = tokens.ok_or_else(cannot_check)?;
+        let GoodTokens { revision, hashes, ended } = tokens.ok_or_else(cannot_check)?;
         // An earlier list lacks a token that is new.
         let is_good = *revision <= self.revision || hashes.contains(&self.hash);
-        is_good.then_some(()).ok_or_else(wrong_or_revoked)
+        (is_good && !ended.contains(&self.hash)).then_some(()).ok_or_else(wrong_or_revoked)
     }
 }
 

@@ -14,7 +14,11 @@ use crate::{Counter, Ticket};
 const BEARER: Bearer = Bearer { hash: [1; 32], revision: 5 };
 
 fn list(revision: u64, has_it: bool) -> Option<GoodTokens> {
-    Some(GoodTokens { revision, hashes: has_it.then_some(BEARER.hash).into_iter().collect() })
+    Some(GoodTokens {
+        revision,
+        hashes: has_it.then_some(BEARER.hash).into_iter().collect(),
+        ended: [].into(),
+    })
 }
 
 fn forwarded(held: Kind) -> (World, Ticket) {

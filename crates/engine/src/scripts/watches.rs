@@ -239,11 +239,14 @@ fn a_revoked_token_ends_its_own_watch_and_no_other() {
     for is_changed_at_once in [false, true] {
         let mut world = World::new();
         let other = world.watch(A, &["x"]);
-        world.tell_tokens(A, Some(GoodTokens { revision: 5, hashes: [[1; 32]].into() }));
+        world.tell_tokens(
+            A,
+            Some(GoodTokens { revision: 5, hashes: [[1; 32]].into(), ended: [].into() }),
+        );
         world.bearer = Some(Bearer { hash: [1; 32], revision: 5 });
         let own = world.watch(A, &["x"]);
         world.bearer = None;
-        world.tell_tokens(A, Some(GoodTokens { revision: 6, hashes: [].into() }));
+        world.tell_tokens(A, Some(GoodTokens { revision: 6, ..GoodTokens::default() }));
         if !is_changed_at_once {
             world.wait(100);
             assert!(world.answer(own).is_some());

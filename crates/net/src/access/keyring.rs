@@ -66,6 +66,8 @@ pub struct Keyring {
 struct Known {
     good: Arc<GoodTokens>,
     specs: HashMap<TokenHash, Arc<TokenSpec>>,
+    /// When `good` must be listed again.
+    next_end_ms: Option<u64>,
     issuers: Vec<Issuer>,
     /// With the end that each had.
     revoked: HashMap<TokenHash, Option<u64>>,
@@ -157,7 +159,6 @@ impl Keyring {
             if let Some(TokenList { revision, tokens, issuers, is_audited }) = changed {
                 self.is_audited.store(is_audited, SeqCst);
                 known.issuers = issuers;
-                let hashes = tokens.iter().map(|(hash, _)| *hash).collect();
                 let specs = tokens.into_iter().map(|(hash, spec)| (hash, Arc::new(spec)));
                 let before = std::mem::replace(&mut known.specs, specs.collect());
                 // Otherwise they were lost with the store's state, and may be restored with it.
@@ -167,13 +168,16 @@ impl Keyring {
                     let long_ago_ms = unix_ms().saturating_sub(REMEMBERED_MS);
                     known.revoked.retain(|_, end_ms| end_ms.is_none_or(|it| it > long_ago_ms));
                 }
-                known.good = Arc::new(GoodTokens { revision, hashes });
+                known.list_good(revision);
             }
         });
     }
 
     /// For the requests that are waiting. `None` if the copy is out of date.
     pub fn good_tokens(&self) -> Option<Arc<GoodTokens>> {
+        if self.known.borrow().next_end_ms.is_some_and(|end_ms| end_ms <= unix_ms()) {
+            self.known.send_modify(|known| known.list_good(known.good.revision));
+        }
         let known = self.known.borrow();
         (known.confirmed?.elapsed() + RECHECK_MARGIN < TRUSTED_FOR).then(|| known.good.clone())
     }
@@ -259,6 +263,16 @@ async fn stay_awake_for(time: Duration) {
 }
 
 impl Known {
+    fn list_good(&mut self, revision: u64) {
+        let now_ms = unix_ms();
+        let ends = self.specs.values().filter_map(|spec| spec.expires_unix_ms);
+        self.next_end_ms = ends.filter(|end_ms| *end_ms > now_ms).min();
+        let ended = self.specs.iter().filter(|(_, spec)| spec.has_expired(now_ms));
+        let (hashes, ended) =
+            (self.specs.keys().copied().collect(), ended.map(|(it, _)| *it).collect());
+        self.good = Arc::new(GoodTokens { revision, hashes, ended });
+    }
+
     fn rights(&self, hash: &TokenHash) -> Rights {
         let is_fresh = self.confirmed.is_some_and(|confirmed| confirmed.elapsed() < TRUSTED_FOR);
         let spec = self.specs.get(hash).cloned();
@@ -437,6 +451,9 @@ mod tests {
             assert_eq!(refusal.code, Code::Unauthenticated);
             assert!(refusal.message.contains("it expired at 1970-01-01T00:00:01Z"));
             assert!(keyring.has_expired_tokens());
+            let waiting =
+                |hash| keyring.admit(hash).1.check(keyring.good_tokens().as_deref(), &[].into());
+            assert!(waiting([1; 32]).is_err() && waiting([2; 32]).is_ok());
         })
         .await;
     }

@@ -14,6 +14,7 @@ use axum::response::{IntoResponse, Response};
 use futures::stream;
 use leaseflow_engine::{Event, Receive, Stamp};
 use leaseflow_protocol::audit::{AUDIT_RECORD, AUDIT_TOPIC};
+use leaseflow_protocol::failure::DEAD_LETTERS;
 use leaseflow_protocol::limits::{ARGUMENTS_BYTES_MAX, EVENTS_PER_CALL_MAX};
 use leaseflow_protocol::number::whole_number;
 use leaseflow_protocol::request::{Code, Problem};
@@ -251,6 +252,11 @@ pub(super) async fn peek(call: Call, body: Body) -> Result<Response, Failure> {
     let Peeking { max } = call.json(body, ARGUMENTS_BYTES_MAX).await?;
     let (topic, shell) = (topic(&call, "/peek")?, &*call.shell);
     check("max", max, 1..=EVENTS_PER_CALL_MAX as u64)?;
+    match topic.as_str() {
+        AUDIT_TOPIC => call.audit("read-audit", "").await?,
+        DEAD_LETTERS => call.audit("dead-letters", "").await?,
+        _ => call.audit_read("peek", &topic).await?,
+    }
     let unread = || Problem::new(Code::Unavailable, "the store cannot be reached; try again");
     let peeking =
         async { shell.queues.peek(&shell.host(), &topic, max as usize).await.ok_or_else(unread) };
