@@ -56,6 +56,8 @@ pub(crate) enum Scenario {
     RollingUpgrade,
     /// Transfers between random accounts at random workers, with no locality at all
     Uniform,
+    /// Transfers among 100,000 accounts, over half of which touch the hottest
+    Skewed,
     /// The cost of a lease move, beside a local hit and a store read
     Transfer,
     /// The next five, which are other applications than Kestrel's

@@ -92,7 +92,12 @@ impl Scenario {
         );
         let has_transfers = matches!(
             self,
-            Self::StormFlood | Self::Uniform | Self::Transfer | Self::HotKey | Self::Spikes
+            Self::StormFlood
+                | Self::Uniform
+                | Self::Skewed
+                | Self::Transfer
+                | Self::HotKey
+                | Self::Spikes
         );
         ensure!(
             !has_transfers || args.load.accounts_name().is_none(),
@@ -227,7 +232,7 @@ impl Scenario {
     ) -> Result<Figures> {
         let mut search = Search::new(plans);
         let (stretch, mut findings) = match self {
-            Self::Steady | Self::Scattered | Self::Mixed | Self::Uniform => {
+            Self::Steady | Self::Scattered | Self::Mixed | Self::Uniform | Self::Skewed => {
                 return measure_calm(workload, plans, rate).await;
             }
             Self::Overload => {

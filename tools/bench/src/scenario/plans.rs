@@ -25,6 +25,8 @@ const PROMO_LIFE_SHARE: f64 = 0.8;
 const HOT_READS_PER_RIDE: f64 = 0.1;
 /// Of those who pay a hot key: enough that none is hot itself, at any but the smallest scales.
 const BUYERS: RangeInclusive<u32> = 2 * SELLER_COUNT..=2_000_000;
+/// At any scale, since the few hottest accounts decide the result.
+const SKEWED_ACCOUNT_COUNT: u32 = 100_000;
 
 pub(super) struct Plans<'a> {
     scenario: Scenario,
@@ -44,6 +46,7 @@ impl<'a> Plans<'a> {
         match self.scenario {
             Scenario::Transfer => Population::of_savings(transfer::ACCOUNT_COUNT),
             Scenario::Uniform => Population::of_savings(population.count(Kind::Wallet)),
+            Scenario::Skewed => Population::of_savings(SKEWED_ACCOUNT_COUNT),
             Scenario::StormFlood => {
                 let each = self.args.flood_rate.saturating_mul(self.shift_s()).max(2);
                 population.with_savings(each.saturating_mul(self.worker_count as u32))
@@ -163,6 +166,7 @@ impl<'a> Plans<'a> {
             Scenario::StormWake => shape.storm = Some(Storm::Waking),
             Scenario::StormReroute => shape.storm = Some(Storm::Rerouting),
             Scenario::Uniform => streams[0].source = Source::UniformTransfers,
+            Scenario::Skewed => streams[0].source = Source::SkewedTransfers,
             _ => {}
         }
         let (warm_up_s, length_s) = (self.args.warm_up, self.length_s);

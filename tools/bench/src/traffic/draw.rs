@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use arrayvec::ArrayVec;
 use rand::Rng;
+use rand_distr::Zipf;
 use rand_distr::weighted::WeightedAliasIndex;
 
 use super::cities::Cities;
@@ -23,6 +24,8 @@ const FREQUENT_SHARE: f64 = 0.8;
 pub(crate) const FARE_CENTS: Range<u32> = 500..4_000;
 /// How many workers the global promo's requests enter at.
 const HOT_ENTRY_COUNT: usize = 40;
+/// With this, over half of the skewed transfers touch the hottest account.
+const SKEW_EXPONENT: f64 = 1.5;
 /// A spike is the last second of each such period.
 const SPIKE_PERIOD_S: u32 = 5;
 const SELLERS_PER_SPIKE: u32 = 10;
@@ -127,6 +130,7 @@ impl Traffic {
             Source::Tariffs => (Class::Tariffs, Request::PublishTariff { version: 0 }),
             Source::FloodTransfers => transfer(self.flood_pair(origin, turn), random),
             Source::UniformTransfers => transfer(self.any_pair(random), random),
+            Source::SkewedTransfers => transfer(self.skewed_pair(random), random),
             Source::HotTransfers => transfer([self.buyer(random), 0], random),
             Source::Orders => (Class::Orders, Request::Order(self.order(origin, random))),
         }
@@ -211,6 +215,18 @@ impl Traffic {
         let count = self.population.count(Kind::Savings);
         let from = random.random_range(0..count);
         [from, (from + random.random_range(1..count)) % count]
+    }
+
+    /// Both are drawn again if they are the same, so an account pays as often as it is paid.
+    fn skewed_pair(&self, random: &mut impl Rng) -> [u32; 2] {
+        let count = f64::from(self.population.count(Kind::Savings));
+        let ranks = Zipf::new(count, SKEW_EXPONENT).expect("there are savings accounts");
+        loop {
+            let [from, to] = [(); 2].map(|()| random.sample(ranks) as u32 - 1);
+            if from != to {
+                return [from, to];
+            }
+        }
     }
 
     /// No account comes twice in a lap. One that did could be let go after its first move,

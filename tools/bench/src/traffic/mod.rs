@@ -85,6 +85,8 @@ pub(crate) enum Source {
     Tariffs,
     /// Transfers between any two savings accounts, at any worker.
     UniformTransfers,
+    /// The same, but both accounts are drawn by Zipf's law, so most transfers share a few.
+    SkewedTransfers,
     /// Each worker goes round accounts of its own, in turn. When the event starts, every
     /// account is dealt to another worker.
     FloodTransfers,

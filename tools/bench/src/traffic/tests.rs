@@ -172,3 +172,16 @@ fn a_flood_wants_every_key_once_from_the_worker_that_used_it_last() {
     assert_eq!([moves[0], moves[1], moves[5]], [0.0; 3]);
     moves[2..4].iter().for_each(|moved| assert_near(*moved, 2.0 * RATE));
 }
+
+#[test]
+fn over_half_of_the_skewed_transfers_touch_one_account_which_pays_as_often_as_it_is_paid() {
+    let transfer = |arrival: Arrival| match arrival.request {
+        Request::Transfer(transfer) => transfer,
+        other => panic!("{other:?} is no transfer"),
+    };
+    let arrivals = arrivals(Source::SkewedTransfers, Shape::default(), WORKERS);
+    let transfers: Vec<_> = arrivals.into_iter().map(transfer).collect();
+    assert!(transfers.iter().all(|transfer| transfer.from != transfer.to));
+    assert_near(share(&transfers, |transfer| transfer.from == 0), 0.287);
+    assert_near(share(&transfers, |transfer| transfer.to == 0), 0.287);
+}
