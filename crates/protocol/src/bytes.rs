@@ -11,7 +11,8 @@ use std::ops::Deref;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use triomphe::Arc;
 
-/// Up to `N` bytes are in place. With their length and the variant, that takes `N + 2`.
+/// Up to `N` bytes are in place. With their length and the variant, that takes `N + 2`. The rest of
+/// the place is zeros.
 #[derive(Clone)]
 pub(crate) enum Bytes<const N: usize> {
     InPlace(u8, [u8; N]),
@@ -31,16 +32,32 @@ impl<const N: usize> Bytes<N> {
     /// Adds what it would be in postcard. A copy of a fixed length takes no call and no branch.
     #[inline]
     pub(crate) fn encode(&self, out: &mut Vec<u8>) {
-        push_varint(self.len() as u64, out);
-        let end = out.len() + self.len();
+        const { assert!(N < 0x80, "its length takes one byte") };
         match self {
-            Self::InPlace(_, place) => out.extend_from_slice(place),
-            Self::Shared(bytes) => out.extend_from_slice(bytes),
+            Self::InPlace(length, place) => {
+                out.push(*length);
+                let end = out.len() + usize::from(*length);
+                out.extend_from_slice(place);
+                out.truncate(end);
+            }
+            Self::Shared(bytes) => {
+                push_varint(bytes.len() as u64, out);
+                out.extend_from_slice(bytes);
+            }
         }
-        out.truncate(end);
+    }
+
+    /// Zero if it is empty.
+    #[inline]
+    pub(crate) fn first_or_zero(&self) -> u8 {
+        match self {
+            Self::InPlace(_, place) => place[0],
+            Self::Shared(bytes) => bytes[0],
+        }
     }
 
     /// What is asked of the allocator: one count, where the standard `Arc` has two, and the bytes.
+    #[inline]
     pub(crate) fn allocated_bytes(&self) -> usize {
         match self {
             Self::InPlace(..) => 0,
@@ -65,16 +82,23 @@ impl<const N: usize> Deref for Bytes<N> {
     #[inline]
     fn deref(&self) -> &[u8] {
         match self {
-            Self::InPlace(length, place) => &place[..usize::from(*length)],
+            // With no check that could panic, the compiler drops whatever the caller does not use.
+            Self::InPlace(length, place) => &place[..usize::from(*length).min(N)],
             Self::Shared(bytes) => bytes,
         }
     }
 }
 
 impl<const N: usize> PartialEq for Bytes<N> {
-    #[inline]
+    /// Out of line, so that a table's search is small enough to be inlined. Most searches find nothing.
+    #[inline(never)]
     fn eq(&self, other: &Self) -> bool {
-        **self == **other
+        match (self, other) {
+            (Self::InPlace(length, place), Self::InPlace(other_length, other_place)) => {
+                length == other_length && place == other_place
+            }
+            _ => **self == **other,
+        }
     }
 }
 

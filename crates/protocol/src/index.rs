@@ -4,7 +4,7 @@
 //! [prefetched](Index::start) as a library's cannot, and neither growing nor removing reads any
 //! entry. Most keys soon go again, so removal shifts buckets back and leaves no tombstones.
 
-use std::mem;
+use std::{iter, mem};
 
 use crate::Lines;
 
@@ -64,8 +64,18 @@ impl Index {
     /// The numbers whose keys may have this hash. There is seldom more than one.
     #[inline]
     pub fn candidates(&self, hash: u64) -> impl Iterator<Item = u32> {
-        let mark = mark_of(hash);
-        self.run(mark).filter(move |(_, it)| it.mark == mark).map(|(_, it)| it.number)
+        let (mark, mut place) = (mark_of(hash), hash as usize);
+        iter::from_fn(move || {
+            loop {
+                let bucket = self.buckets[self.wrap(place)];
+                place = place.wrapping_add(1);
+                match bucket.mark {
+                    0 => return None,
+                    found if found == mark => return Some(bucket.number),
+                    _ => {}
+                }
+            }
+        })
     }
 
     /// Adds `number`, beside any others with this hash.
@@ -104,25 +114,28 @@ impl Index {
     #[inline]
     fn place_of(&self, hash: u64, number: u32) -> usize {
         let mark = mark_of(hash);
-        let found = self.run(mark).find(|(_, it)| (it.mark, it.number) == (mark, number));
-        found.expect("every entry is indexed").0
+        let place = self.search(mark, |it| (it.mark, it.number) == (mark, number));
+        assert!(self.buckets[place].mark != 0, "every entry is indexed");
+        place
     }
 
     #[inline]
     fn wrap(&self, place: usize) -> usize {
-        place & (self.buckets.len() - 1)
+        place & self.buckets.len().wrapping_sub(1)
     }
 
-    /// The full buckets from where `mark` belongs, with their places.
+    /// The first place from where `mark` belongs whose bucket is empty or `is_wanted`.
     #[inline]
-    fn run(&self, mark: u32) -> impl Iterator<Item = (usize, Bucket)> {
-        let places = (mark as usize..).map(|place| self.wrap(place));
-        places.map(|place| (place, self.buckets[place])).take_while(|(_, it)| it.mark != 0)
+    fn search(&self, mark: u32, is_wanted: impl Fn(Bucket) -> bool) -> usize {
+        let mut place = self.wrap(mark as usize);
+        while self.buckets[place].mark != 0 && !is_wanted(self.buckets[place]) {
+            place = self.wrap(place + 1);
+        }
+        place
     }
 
     fn put(&mut self, bucket: Bucket) {
-        let place = self.wrap(bucket.mark as usize + self.run(bucket.mark).count());
-        self.buckets[place] = bucket;
+        self.buckets[self.search(bucket.mark, |_| false)] = bucket;
     }
 }
 

@@ -39,9 +39,19 @@ impl Space {
     /// Every space.
     pub const ALL: [Self; 5] = [Self::User, Self::Id, Self::Escrow, Self::Page, Self::Queue];
 
+    /// By tag, with `User` for bytes that are none. The engine asks for a key's space at every step.
+    const BY_TAG: [Self; 256] = {
+        let (mut spaces, mut place) = ([Self::User; 256], 0);
+        while place < Self::ALL.len() {
+            spaces[Self::ALL[place] as usize] = Self::ALL[place];
+            place += 1;
+        }
+        spaces
+    };
+
     #[inline]
-    fn from_tag(tag: u8) -> Option<Self> {
-        Self::ALL.into_iter().find(|space| *space as u8 == tag)
+    fn is_tag(tag: u8) -> bool {
+        Self::BY_TAG[usize::from(tag)] as u8 == tag
     }
 }
 
@@ -100,7 +110,7 @@ impl Key {
     #[inline]
     pub fn is_encoding(encoded: &[u8]) -> bool {
         let [tag, name @ ..] = encoded else { return false };
-        Space::from_tag(*tag).is_some() && (name.is_ascii() || str::from_utf8(name).is_ok())
+        Space::is_tag(*tag) && (name.is_ascii() || str::from_utf8(name).is_ok())
     }
 
     /// It hashes the original, since reading a copy that was just made stalls the processor.
@@ -118,7 +128,7 @@ impl Key {
     /// The space that the key lives in.
     #[inline]
     pub fn space(&self) -> Space {
-        Space::from_tag(self.encoded[0]).expect("checked when the key was made")
+        Space::BY_TAG[usize::from(self.encoded.first_or_zero())]
     }
 
     /// The name within its space.

@@ -12,9 +12,11 @@ const BYTES_MAX: usize = 16 << 10;
 #[inline]
 pub fn prefetch<T: ?Sized>(value: &T) {
     let (start, bytes) = (std::ptr::from_ref(value).cast::<u8>(), size_of_val(value));
-    let skew = start.addr() % LINE_BYTES;
-    for offset in (0..skew + bytes.min(BYTES_MAX)).step_by(LINE_BYTES) {
-        prefetch_line(start.wrapping_add(offset));
+    let end = start.wrapping_add(bytes.min(BYTES_MAX));
+    let mut line = start.map_addr(|address| address & !(LINE_BYTES - 1));
+    while line < end {
+        prefetch_line(line);
+        line = line.wrapping_add(LINE_BYTES);
     }
 }
 

@@ -127,7 +127,8 @@ impl Record {
     #[inline]
     pub fn value_bytes(&self) -> usize {
         let before_image = self.before_image().and_then(|it| it.value.as_ref());
-        self.value.iter().chain(before_image).map(|value| value.len()).sum()
+        let bytes = |value: Option<&Value>| value.map_or(0, |value| value.len());
+        bytes(self.value.as_ref()) + bytes(before_image)
     }
 
     /// Where this state stands among all that the key has had.
@@ -170,9 +171,13 @@ impl AfterImage {
         let Record { value, holder, token, version, extras } = record;
         key.encoded.encode(bytes);
         bytes.push(value.is_some().into());
-        value.iter().for_each(|value| value.0.encode(bytes));
+        if let Some(value) = value {
+            value.0.encode(bytes);
+        }
         bytes.push(holder.is_some().into());
-        holder.iter().for_each(|holder| push_varint(holder.0.into(), bytes));
+        if let Some(holder) = holder {
+            push_varint(holder.0.into(), bytes);
+        }
         push_varint(token.0, bytes);
         push_varint(version.0, bytes);
         match extras.0 {

@@ -52,6 +52,7 @@ impl From<Vec<u8>> for Value {
 }
 
 impl From<&str> for Value {
+    #[inline]
     fn from(text: &str) -> Self {
         text.as_bytes().into()
     }
