@@ -30,11 +30,13 @@ pub(super) struct Api<'a, 'b> {
 }
 
 impl<'a, 'b> Api<'a, 'b> {
+    #[inline]
     pub(super) fn new(
         keys: &'a mut Transaction<'b>,
         counters: &'a Counters<'a>,
         sender: Sender<'a>,
         expiry: Expiry<'a>,
+        is_query: bool,
     ) -> Self {
         Self {
             keys,
@@ -46,12 +48,8 @@ impl<'a, 'b> Api<'a, 'b> {
             keys_max: WORKFLOW_KEYS_MAX,
             key_bytes_max: KEY_BYTES_MAX,
             value_bytes_max: VALUE_BYTES_MAX,
-            is_query: false,
+            is_query,
         }
-    }
-
-    pub(super) fn for_query(self, is_query: bool) -> Self {
-        Self { is_query, ..self }
     }
 
     /// Call it as soon as the workflow has returned or aborted.
@@ -61,20 +59,20 @@ impl<'a, 'b> Api<'a, 'b> {
     }
 
     /// For a run that commits: writes what the layers have kept back. Says whether there was room.
-    pub(super) fn finish(mut self, tenure: Tenure) -> Result<bool, Stop> {
+    pub(super) fn finish(&mut self, tenure: Tenure) -> Result<bool, Stop> {
         // Both go on past the other's miss, so that their keys are gathered together.
         let flushed = self.flush();
         flushed.and(self.posting.finish(self.keys, tenure))
     }
 
     /// For a run whose writes are to be discarded.
-    pub(super) fn abandon(self) {
+    pub(super) fn abandon(&mut self) {
         self.keys.miss_unseen_writes();
     }
 
     /// Writes the pages of its collections, of which there may prove to be too many.
     pub(super) fn flush(&mut self) -> Result<(), Stop> {
-        self.collections.flush(self.keys)
+        if self.collections.is_flushed() { Ok(()) } else { self.collections.flush(self.keys) }
     }
 
     fn check_writable(&mut self) -> Result<(), Stop> {

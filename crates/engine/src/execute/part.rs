@@ -213,11 +213,10 @@ impl Part {
             // Its keys keep changing, perhaps because it names them after a portion.
             counters.era = era.filter(|_| !run.reserves);
             run.end = loop {
-                let mut transaction = Transaction::new(&mut self.cells, &indexes)
-                    .speculating(run.speculates, None)
-                    .explaining(matches!(self.timing, Timing::Timed { .. }))
-                    .during(&self.outage)
-                    .at(store_time);
+                let mut transaction = Transaction::new(&mut self.cells, &indexes);
+                transaction.speculate(run.speculates, None);
+                transaction.explain(matches!(self.timing, Timing::Timed { .. }));
+                transaction.place_in(&self.outage, store_time);
                 let answer = perform(&run.submission, setting, &counters, &mut transaction, runner);
                 if answer.is_ok() && transaction.is_unproved {
                     counters.era = None;

@@ -23,7 +23,7 @@ use crate::submission::{Submission, earlier_restore};
 use crate::transaction::Transaction;
 
 const LIMIT_EXCEEDED: &str = "limit_exceeded";
-/// Enough that the usual outcome is encoded with one allocation.
+/// Enough that the usual outcome is encoded on the stack.
 const USUAL_OUTCOME_BYTES: usize = 256;
 
 /// Whether the run that gave `answer` passed a limit, and so may have taken very long.
@@ -182,9 +182,10 @@ fn perform_undecided(
             if let Command::DryRun(..) = command {
                 return dry_run(submission, invocation, expiry, counters, transaction, runner);
             }
-            let api = Api::new(transaction, counters, submission.sender(), expiry);
             let ending;
-            (ending, has_room) = run(invocation, tenure, api, runner);
+            let (sender, is_query) = (submission.sender(), runner.is_query(workflow));
+            let mut api = Api::new(transaction, counters, sender, expiry, is_query);
+            (ending, has_room) = run(invocation, tenure, &mut api, runner);
             match outcome_of(ending, workflow, transaction)? {
                 Ok(outcome) => outcome,
                 Err(problem) => return Ok(Answer::Refused(problem)),
@@ -259,11 +260,10 @@ fn decide(
 fn run(
     invocation: Invocation<'_>,
     tenure: Tenure,
-    api: Api<'_, '_>,
+    api: &mut Api<'_, '_>,
     runner: &mut dyn Runner,
 ) -> (Ending, bool) {
-    let mut api = api.for_query(runner.is_query(invocation.workflow));
-    let ending = runner.run(invocation, &mut api);
+    let ending = runner.run(invocation, api);
     if let Ending::Finished(outcome) = &ending {
         api.end(matches!(outcome, Outcome::Committed { .. }));
     }
@@ -288,8 +288,8 @@ fn dry_run(
     runner: &mut dyn Runner,
 ) -> Result<Answer, Stop> {
     let mut effects = Effects::default();
-    let mut api = Api::new(transaction, counters, submission.sender(), expiry)
-        .for_query(runner.is_query(invocation.workflow));
+    let is_query = runner.is_query(invocation.workflow);
+    let mut api = Api::new(transaction, counters, submission.sender(), expiry, is_query);
     let mut ending = runner.run(invocation, &mut effects.of(&mut api));
     if matches!(ending, Ending::Finished(Outcome::Committed { .. })) && api.flush().is_err() {
         ending = Ending::Stopped;
@@ -326,10 +326,13 @@ fn store_decision(
     date_ms: u64,
     decision: &impl Serialize,
 ) {
-    let mut date = Vec::with_capacity(USUAL_OUTCOME_BYTES);
-    date.extend(encode_date(date_ms));
-    let stored = postcard::to_extend(decision, date).expect("an outcome can be encoded");
-    transaction.write(Space::Id, &id.name, Some(stored.into()));
+    let (date, mut usual) = (encode_date(date_ms), [0; USUAL_OUTCOME_BYTES]);
+    usual[..date.len()].copy_from_slice(&date);
+    let stored = match postcard::to_slice(decision, &mut usual[date.len()..]).map(|it| it.len()) {
+        Ok(bytes) => usual[..date.len() + bytes].into(),
+        Err(_) => postcard::to_extend(decision, date.to_vec()).expect("it is plain data").into(),
+    };
+    transaction.write(Space::Id, &id.name, Some(stored));
 }
 
 fn restore_ids(transaction: &mut Transaction<'_>, pairs: &[(String, Value)]) -> Result<(), Stop> {

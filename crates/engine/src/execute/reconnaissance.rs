@@ -40,10 +40,9 @@ pub(super) fn reconnoitre(
             return;
         }
         let sequence_hint = sequence_among(cells, &indexes);
-        let mut transaction = Transaction::new(&mut copies, &indexes)
-            .speculating(true, sequence_hint)
-            .during(outage)
-            .at(runner.store_time());
+        let mut transaction = Transaction::new(&mut copies, &indexes);
+        transaction.speculate(true, sequence_hint);
+        transaction.place_in(outage, runner.store_time());
         let counters = Counters::new(run.escrow_owner, None);
         let answer = perform(&run.submission, setting, &counters, &mut transaction, runner);
         if answer.as_ref().is_ok_and(passed_a_limit) {

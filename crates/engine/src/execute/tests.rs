@@ -176,7 +176,7 @@ impl Keys {
                 traceparent: None,
             };
             let expiry = Expiry { now_ms: 0, lag: Default::default(), view: &nobody };
-            let mut api = Api::new(&mut transaction, &counters, sender, expiry);
+            let mut api = Api::new(&mut transaction, &counters, sender, expiry, false);
             let seen = perform(turn, &mut api).inspect(|_| api.end(!turn.aborts));
             drop(api);
             era = era.filter(|_| seen.is_err() || !transaction.is_unproved);

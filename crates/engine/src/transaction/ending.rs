@@ -94,10 +94,11 @@ impl Transaction<'_> {
 
     /// Shows the writes to later runs, and gives the most that the run adds to the journal.
     /// Only a key's last value goes there, however often the part writes it.
-    pub(crate) fn commit(self) -> usize {
+    #[inline]
+    pub(crate) fn commit(mut self) -> usize {
         let mut bytes = 0;
         let length = |value: &Option<Value>| value.as_ref().map_or(0, |value| value.len());
-        for (index, access) in self.gathered.iter().zip(self.accesses) {
+        for (index, access) in self.gathered.iter().zip(&mut self.accesses) {
             let cell = &mut self.cells[*index];
             bytes += mem::take(&mut cell.record_bytes) as usize;
             if let Access::Wrote(value) = access {
@@ -105,7 +106,7 @@ impl Transaction<'_> {
                     cell.writable || self.sequence_hint.is_some(),
                     "a run wrote a key without its lease"
                 );
-                let old = mem::replace(&mut cell.value, value);
+                let old = mem::replace(&mut cell.value, value.take());
                 if cell.writes == 0 {
                     bytes += cell.key.encoded().len() + length(&cell.value);
                     cell.original = old;

@@ -62,9 +62,10 @@ pub(crate) struct Transaction<'a> {
     /// See [`leaseflow_protocol::workflow::Transaction::chores`].
     pub(crate) chores: usize,
     /// The user's keys that the workflow has named: a bit for each of the first gathered places,
-    /// and then the others.
+    /// the others, and how many there are in all.
     named_places: u64,
     named_others: Vec<Key>,
+    named_count: usize,
     /// Keys tend to be touched in the order declared, so searches start here.
     cursor: usize,
     pub(super) read_ungathered: bool,
@@ -114,17 +115,26 @@ impl Deadlines {
 }
 
 impl<'a> Transaction<'a> {
+    #[inline]
     pub(crate) fn new(cells: &'a mut [Cell], gathered: &'a [usize]) -> Self {
-        let mut transaction = Self {
+        let mut places = Map::default();
+        if gathered.len() > SEARCHED_KEYS_MAX {
+            places.extend(gathered.iter().map(|index| cells[*index].key.clone()).zip(0..));
+        }
+        Self {
             cells,
             gathered,
             ungathered: Vec::new(),
-            accesses: smallvec![Access::Untouched; gathered.len()],
-            places: Map::default(),
+            accesses: match gathered.len() {
+                count @ ..=USUAL_KEYS => SmallVec::from_buf_and_len(Default::default(), count),
+                count => smallvec![Access::Untouched; count],
+            },
+            places,
             outage: None,
             chores: 0,
             named_places: 0,
             named_others: Vec::new(),
+            named_count: 0,
             cursor: 0,
             read_ungathered: false,
             guesses_left: 0,
@@ -139,26 +149,21 @@ impl<'a> Transaction<'a> {
             deadlines: Deadlines::default(),
             is_unproved: false,
             portions: SmallVec::new(),
-        };
-        transaction.index_new_keys();
-        transaction
+        }
     }
 
-    pub(crate) fn speculating(
-        self,
-        speculates: bool,
-        sequence_hint: Option<&'a SequenceHint>,
-    ) -> Self {
-        Self { guesses_left: if speculates { GUESSES_MAX } else { 0 }, sequence_hint, ..self }
+    /// This and the next two change it where it is, since it is too large to be moved for each.
+    pub(crate) fn speculate(&mut self, speculates: bool, sequence_hint: Option<&'a SequenceHint>) {
+        self.guesses_left = if speculates { GUESSES_MAX } else { 0 };
+        self.sequence_hint = sequence_hint;
     }
 
-    pub(crate) fn explaining(mut self, explains: bool) -> Self {
+    pub(crate) fn explain(&mut self, explains: bool) {
         self.explained = explains.then(Explained::default);
-        self
     }
 
-    pub(crate) fn at(self, store_time: StoreTime) -> Self {
-        Self { store_time, ..self }
+    pub(crate) fn place_in(&mut self, outage: &'a Outage, store_time: StoreTime) {
+        (self.outage, self.store_time) = (Some(outage), store_time);
     }
 
     /// That of a key which it has found alive. One that it gave the key itself does not count.
@@ -168,10 +173,6 @@ impl<'a> Transaction<'a> {
             let first_ms = self.deadlines.first_alive_ms.get_or_insert(deadline_ms);
             *first_ms = deadline_ms.min(*first_ms);
         }
-    }
-
-    pub(crate) fn during(self, outage: &'a Outage) -> Self {
-        Self { outage: Some(outage), ..self }
     }
 
     pub(crate) fn outage(&self) -> &'a Outage {
@@ -208,18 +209,22 @@ impl<'a> Transaction<'a> {
     /// One call of a workflow's goes through several layers, and each asks for the same key.
     #[inline]
     pub(super) fn find(&self, space: Space, name: &str) -> Option<usize> {
-        if self.cell(self.cursor).is_some_and(|cell| cell.key.is(space, name)) {
-            return Some(self.cursor);
+        let is_wanted = |index: &usize| self.cells[*index].key.is(space, name);
+        if !self.places.is_empty() {
+            return self.look_up(space, name);
         }
-        self.search(space, name)
+        let (earlier, later) = self.gathered.split_at(self.cursor.min(self.gathered.len()));
+        if let Some(steps) = later.iter().position(is_wanted) {
+            return Some(earlier.len() + steps);
+        }
+        earlier.iter().position(is_wanted).or_else(|| {
+            Some(self.gathered.len() + self.ungathered.iter().position(|it| it.is(space, name))?)
+        })
     }
 
-    fn search(&self, space: Space, name: &str) -> Option<usize> {
-        let mut places = (self.cursor..self.accesses.len()).chain(0..self.cursor);
+    fn look_up(&self, space: Space, name: &str) -> Option<usize> {
+        let places = (self.cursor..self.accesses.len()).chain(0..self.cursor);
         let is_wanted = |place: &usize| self.key(*place).is(space, name);
-        if self.places.is_empty() {
-            return places.find(is_wanted);
-        }
         places.take(2).find(is_wanted).or_else(|| self.places.get(&Key::new(space, name)).copied())
     }
 
@@ -262,18 +267,28 @@ impl<'a> Transaction<'a> {
         let place = self.find(Space::User, name);
         self.cursor = place.unwrap_or(self.cursor);
         let gathered = place.filter(|place| *place < self.gathered.len());
-        if let Some(bit) = gathered.and_then(|place| 1_u64.checked_shl(place as u32)) {
-            self.chores += usize::from(self.named_places & bit == 0);
-            self.named_places |= bit;
-        } else if !self.named_others.iter().any(|named| named.is(Space::User, name)) {
-            self.named_others.push(self.key_named(Space::User, name));
-            self.chores += 1;
+        let is_new = match gathered.and_then(|place| 1_u64.checked_shl(place as u32)) {
+            Some(bit) => {
+                let named = self.named_places;
+                self.named_places |= bit;
+                named & bit == 0
+            }
+            None => self.name_other(name),
+        };
+        if is_new {
+            (self.chores, self.named_count) = (self.chores + 1, self.named_count + 1);
         }
         let is_plain = |place: &usize| {
             self.value_at(*place).is_some_and(|value| !value.as_deref().is_some_and(Tag::begins))
         };
-        let count = self.named_places.count_ones() as usize + self.named_others.len();
-        (count, gathered.filter(is_plain).map(PlainKey))
+        (self.named_count, gathered.filter(is_plain).map(PlainKey))
+    }
+
+    #[cold]
+    fn name_other(&mut self, name: &str) -> bool {
+        let is_new = !self.named_others.iter().any(|named| named.is(Space::User, name));
+        self.named_others.extend(is_new.then(|| Key::user(name)));
+        is_new
     }
 
     /// Its key, if that is [crowded](Cell::is_crowded).
@@ -480,12 +495,15 @@ impl<'a> Transaction<'a> {
         !self.has_missed() && self.sequence_hint.is_none()
     }
 
+    #[inline]
     pub(crate) fn check(&mut self, what: &str, amount: usize, limit: usize) -> Result<(), Stop> {
-        if amount > limit {
-            self.passed_limit = Some(format!("{what}: {amount} is over the limit of {limit}"));
-            return Err(Stop);
-        }
-        Ok(())
+        if amount > limit { Err(self.pass_limit(what, amount, limit)) } else { Ok(()) }
+    }
+
+    #[cold]
+    fn pass_limit(&mut self, what: &str, amount: usize, limit: usize) -> Stop {
+        self.passed_limit = Some(format!("{what}: {amount} is over the limit of {limit}"));
+        Stop
     }
 }
 
@@ -504,7 +522,8 @@ mod tests {
     #[test]
     fn a_run_is_given_guesses_only_while_they_find_more_keys() {
         let guesses = |keys: usize| {
-            let mut transaction = Transaction::new(&mut [], &[]).speculating(true, None);
+            let mut transaction = Transaction::new(&mut [], &[]);
+            transaction.speculate(true, None);
             let names = (0..).map(|number| (number % keys).to_string());
             names.take_while(|name| transaction.read(Space::User, name).is_ok()).count()
         };

@@ -146,7 +146,8 @@ impl Store {
         let mut cells = Vec::new();
         for rounds in 0..1000 {
             let gathered = Vec::from_iter(0..cells.len());
-            let mut keys = Transaction::new(&mut cells, &gathered).speculating(speculates, None);
+            let mut keys = Transaction::new(&mut cells, &gathered);
+            keys.speculate(speculates, None);
             let mut collections = collections(self.1);
             collections.shape = shape;
             let call =
@@ -305,7 +306,8 @@ fn an_entry_of_a_page_that_is_not_at_hand_is_guessed_to_be_like_the_last() {
     store.0.retain(|_, page| entries_in(page).all(|(_, value)| value != b"8"));
     let mut cells = Vec::from_iter(store.0.into_iter().map(|(key, it)| Cell::held(key, Some(it))));
     let gathered = Vec::from_iter(0..cells.len());
-    let mut keys = Transaction::new(&mut cells, &gathered).speculating(true, None);
+    let mut keys = Transaction::new(&mut cells, &gathered);
+    keys.speculate(true, None);
     let mut collections = collections(0);
     let found = [1, 0, 2, 8].map(|number| {
         let found = collections.call(&mut keys, "c", SortedCall::Get(sort_key([number])));

@@ -131,25 +131,25 @@ impl<'a> Posting<'a> {
 
     /// For a run that commits: adds its messages to its writes. Says whether there was room.
     pub(crate) fn finish(
-        self,
+        &mut self,
         transaction: &mut Transaction<'_>,
         tenure: Tenure,
     ) -> Result<bool, Stop> {
-        let Self { sender, view, events: mut posts, timers, .. } = self;
+        let Self { sender, view, events: posts, timers, .. } = self;
         let salt = view.map_or(0, |view| view.salt);
-        for (timer, fingerprint) in timers {
+        for (timer, fingerprint) in &*timers {
             // All are touched before any stops the run, so that one miss finds them all.
             let Ok(_) = transaction.read(Space::Id, &timer.id) else { continue };
-            let placeholder = placeholder(fingerprint, Posted { salt, at_ms: timer.at_ms });
+            let placeholder = placeholder(*fingerprint, Posted { salt, at_ms: timer.at_ms });
             transaction.write(Space::Id, &timer.id, Some(placeholder));
-            let (due_ms, body) = (timer.at_ms, encode(&timer));
-            push(&mut posts, &Post::Message { queue: TIMERS, due_ms, body });
+            let (due_ms, body) = (timer.at_ms, encode(timer));
+            push(posts, &Post::Message { queue: TIMERS, due_ms, body });
         }
         // A run that has missed has no effects, and need not gather this outbox for its next try.
         if posts.is_empty() || transaction.has_missed() {
             return Ok(true);
         }
-        append(transaction, tenure, sender.priority, Names::of(sender.priority), &posts)
+        append(transaction, tenure, sender.priority, Names::of(sender.priority), posts)
     }
 
     pub(crate) fn emit(
