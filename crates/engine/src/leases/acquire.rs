@@ -84,11 +84,7 @@ impl Leases {
     }
 
     pub(super) fn end_attempt(&mut self, line: LineId) {
-        let cached = &mut self.cache[line];
-        cached.awaits_first_claim = false;
-        if let Some(contention) = cached.if_contended() {
-            contention.acquisition = None;
-        }
+        self.cache[line].end_attempt();
     }
 
     pub(super) fn acquisition(&mut self, line: LineId) -> &mut Acquisition {
@@ -282,16 +278,17 @@ impl Leases {
         record: Record,
         has_asked: bool,
     ) {
-        assert_ne!(self.cache[line].lease, Lease::Held, "a held key is not adopted again");
-        assert!(record.token > self.cache[line].record.token, "rule 7: a token is adopted once");
+        let cached = &self.cache[line];
+        assert_ne!(cached.lease, Lease::Held, "a held key is not adopted again");
+        assert!(record.token > cached.record.token, "rule 7: a token is adopted once");
         cx.commit.journal.recorder.observe(&record);
         cx.snapshots.enter_that_of(&record, &mut cx.commit.journal);
-        self.cache.update(line, |cached| *cached = record);
-        self.cache[line].is_token_journaled = has_asked;
-        self.end_attempt(line);
+        let cached = self.cache.update(line, |cached| *cached = record);
+        cached.is_token_journaled = has_asked;
+        cached.end_attempt();
+        let is_writable = cached.is_writable();
         self.announce(cx, line, has_asked);
-        let cached = &self.cache[line];
-        if !cached.is_writable() && cached.users().any(|user| user.awaiting) {
+        if !is_writable && self.cache[line].users().any(|user| user.awaiting) {
             self.begin_revocation(cx, line);
         }
     }

@@ -17,7 +17,7 @@ use crate::ids::LineId;
 /// A key's line, and its share of an index that has just grown and of the tables left behind.
 const LINE_BYTES: usize = size_of::<Line>() + 32;
 
-#[inline]
+#[inline(always)]
 fn resident_bytes(cached: &Line) -> usize {
     if cached.lease == Lease::None {
         return 0;
@@ -32,8 +32,9 @@ fn resident_bytes(cached: &Line) -> usize {
 
 /// What an allocation really takes. The allocator's sizes come in four steps to each doubling.
 fn rounded_up(bytes: usize) -> usize {
-    let step = (bytes.next_power_of_two() / 8).max(16);
-    (bytes + step - 1) & !(step - 1)
+    let Some(last) = bytes.checked_sub(1) else { return 0 };
+    let step = 1 << ((last | 64).ilog2() - 2);
+    (last | (step - 1)) + 1
 }
 
 pub(super) struct Cache {
@@ -83,8 +84,11 @@ impl Cache {
     /// Prefetches all that finding these keys will read.
     pub(super) fn prefetch_keys<'a>(&self, keys: impl Iterator<Item = &'a Key> + Clone) {
         self.prefetch_index(keys.clone());
-        let lines = keys.flat_map(|key| self.index.candidates(hash_of(key)));
-        self.prefetch(lines.filter_map(Place::line));
+        for key in keys {
+            if let Some(Place::Line(line)) = self.index.candidates(hash_of(key)).next() {
+                self.lines.prefetch(line.0);
+            }
+        }
     }
 
     pub(super) fn prefetch_index<'a>(&self, keys: impl Iterator<Item = &'a Key>) {
@@ -102,7 +106,7 @@ impl Cache {
                 Place::Line(line) if self.lines[line.0].key == *key => return line,
                 Place::Line(_) => {}
                 Place::Departed(ordinal) => {
-                    let insert = |cached| LineId(self.lines.insert(cached));
+                    let insert = |cached| LineId(self.lines.insert(|| cached));
                     unpacked =
                         unpacked.or(self.departed.unpack(key, ordinal, insert).zip(Some(place)));
                 }
@@ -112,7 +116,7 @@ impl Cache {
             self.index.replace(hash, place, Place::Line(line));
             return line;
         }
-        let line = LineId(self.lines.insert(Line::new(key.clone(), now_ms)));
+        let line = LineId(self.lines.insert(|| Line::new(key.clone(), now_ms)));
         self.index.insert(hash, line);
         line
     }
@@ -149,13 +153,14 @@ impl Cache {
     }
 
     /// Changes a record. The key is held afterwards if the record names us.
-    pub(super) fn update(&mut self, line: LineId, change: impl FnOnce(&mut Record)) {
+    #[inline]
+    pub(super) fn update(&mut self, line: LineId, change: impl FnOnce(&mut Record)) -> &mut Line {
         let tenure = self.tenure;
         self.account(line, |cached| {
             change(&mut cached.record);
             cached.lease =
                 if cached.record.holder == Some(tenure) { Lease::Held } else { Lease::None };
-        });
+        })
     }
 
     /// Starts reading a key that another tenure holds.
@@ -169,7 +174,8 @@ impl Cache {
         }
     }
 
-    fn account(&mut self, line: LineId, change: impl FnOnce(&mut Line)) {
+    #[inline]
+    fn account(&mut self, line: LineId, change: impl FnOnce(&mut Line)) -> &mut Line {
         let cached = &mut self.lines[line.0];
         self.resident_bytes -= resident_bytes(cached);
         change(cached);
@@ -178,6 +184,7 @@ impl Cache {
             cached.is_watched = false;
             self.changed.push(cached.key.clone());
         }
+        cached
     }
 
     /// How many steps take the clock hand all the way round.

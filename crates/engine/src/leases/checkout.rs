@@ -3,6 +3,8 @@
 //! A key that may be written is with one executor at a time, though perhaps in two of its parts.
 //! Those are checked in in the order that they were checked out.
 
+use std::{iter, mem};
+
 use leaseflow_protocol::time::FIRST_TIME;
 use leaseflow_protocol::{BeforeImage, Record, SnapshotEpoch, Space, Tenure, Version};
 use smallvec::SmallVec;
@@ -78,12 +80,12 @@ impl Leases {
         cells: &mut Vec<Cell>,
         indexes: &mut Vec<usize>,
     ) {
-        self.jobs[job].stage = Stage::Running;
-        for place in 0..self.jobs[job].needs.len() {
-            let Need { line, exclusive } = self.jobs[job].needs[place];
-            let is_usable = self.cache[line].is_usable(exclusive);
-            assert!(is_usable, "a job runs only with the leases that it needs");
-            indexes.push(self.check_out_key(cx, line, executor, cells));
+        let request = &mut self.jobs[job];
+        request.stage = Stage::Running;
+        for &Need { line, exclusive } in &request.needs {
+            let cached = &mut self.cache[line];
+            assert!(cached.is_usable(exclusive), "a job runs only with the leases that it needs");
+            indexes.push(Self::check_out_key(cx, (line, cached), executor, cells));
         }
     }
 
@@ -94,19 +96,18 @@ impl Leases {
         executor: usize,
         cells: &mut Vec<Cell>,
     ) -> Option<usize> {
-        Some(self.check_out_key(cx, self.outboxes.choose(cx, &self.cache)?, executor, cells))
+        let line = self.outboxes.choose(cx, &self.cache)?;
+        Some(Self::check_out_key(cx, (line, &mut self.cache[line]), executor, cells))
     }
 
     /// Gives the key's place in `cells`.
-    #[inline]
+    #[inline(always)]
     fn check_out_key(
-        &mut self,
         cx: &Context,
-        line: LineId,
+        (line, cached): (LineId, &mut Line),
         executor: usize,
         cells: &mut Vec<Cell>,
     ) -> usize {
-        let cached = &mut self.cache[line];
         if cells.get(cached.cell as usize).is_some_and(|cell| cell.line == line) {
             return cached.cell as usize;
         }
@@ -124,20 +125,20 @@ impl Leases {
             contention.sequence_hint.take_if(|(_, until_ms)| cx.now_ms >= *until_ms);
             contention.sequence_hint.clone().map(|(sequence_hint, _)| sequence_hint)
         });
-        let value = cached.record.value.clone();
-        let is_split_loan =
-            || cached.is_borrowed() && value.as_deref().is_some_and(Split::is_split);
+        let value = cached.record.value.as_deref();
+        let is_split_loan = || cached.is_borrowed() && value.is_some_and(Split::is_split);
         let (is_contended, is_crowded) = match cached.key.space() {
             Space::User if is_split_loan() => (true, false),
             Space::User => cx.placement.contention(&cached.key, cx.now_ms),
             _ => (false, false),
         };
         let (record_bytes, value_bytes) =
-            (cached.record.value_bytes(), value.as_ref().map_or(0, |value| value.len()));
-        cells.push(Cell {
+            (cached.record.value_bytes(), value.map_or(0, <[u8]>::len));
+        // Unlike `push`, this has room before it makes the cell, and so makes it in place.
+        cells.extend(iter::once_with(|| Cell {
             line,
             key: cached.key.clone(),
-            value,
+            value: cached.record.value.clone(),
             original: None,
             writable,
             carried_from,
@@ -149,7 +150,7 @@ impl Leases {
             writes: 0,
             record_bytes: if writable { record_bytes as u32 } else { 0 },
             before_image_bytes: value_bytes.max(record_bytes - value_bytes) as u32,
-        });
+        }));
         cells.len() - 1
     }
 
@@ -188,7 +189,9 @@ impl Leases {
                     request.hottest,
                     cx.now_ms,
                 );
-                hot_keys.extend(weight.map(|weight| (need.line, weight)));
+                if let Some(weight) = weight {
+                    hot_keys.push((need.line, weight));
+                }
             }
         }
         if hot_keys.len() > 1 || request.has_asked {
@@ -231,8 +234,9 @@ impl Leases {
         let Record { version, value, .. } = &cached.record;
         let is_newborn = cell.writes > 0
             && (*version == Version(0) || value.is_none() && *version >= FIRST_TIME);
+        let space = cell.key.space();
         let is_done_with = cached.is_idle()
-            && match cell.key.space() {
+            && match space {
                 Space::Id => true,
                 Space::User | Space::Page => {
                     let is_first_use = cached.credit == 1 && !cached.heat.is_hot(cx.now_ms);
@@ -247,7 +251,7 @@ impl Leases {
                 }
                 Space::Escrow | Space::Queue => false,
             };
-        if cell.key.space() != Space::Id {
+        if space != Space::Id {
             cx.placement.record_value(
                 &cell.key,
                 cell.value.as_deref(),
@@ -260,7 +264,9 @@ impl Leases {
             self.mark_dirty(cell.line);
         }
         if cell.writes > 0 {
-            self.outboxes.notice_write(cx, cell);
+            if space == Space::Queue {
+                self.outboxes.notice_write(cx, cell);
+            }
             self.write(cx, cell, snapshot, is_done_with);
         }
         if is_done_with {
@@ -279,34 +285,36 @@ impl Leases {
     ) {
         let (line, value) = (cell.line, cell.value.take());
         let cached = &self.cache[line];
-        for &event in Split::events(&cell.key, cached.record.value.as_deref(), value.as_deref()) {
-            cx.stats.count(event);
+        if cell.key.space() != Space::Id {
+            let old = cached.record.value.as_deref();
+            for &event in Split::events(&cell.key, old, value.as_deref()) {
+                cx.stats.count(event);
+            }
+            if let Some((escrow_owner, offer)) =
+                cx.placement.offer(&cell.key, &cx.view).filter(|_| value.is_some())
+            {
+                cx.send(escrow_owner, Message::Placement(offer));
+            }
         }
-        if let Some((escrow_owner, offer)) =
-            cx.placement.offer(&cell.key, &cx.view).filter(|_| value.is_some())
-        {
-            cx.send(escrow_owner, Message::Placement(offer));
-        }
-        let is_rewrite =
-            cached.journaled_at > cx.commit.write_back.through() || cached.heat.is_hot(cx.now_ms);
         let needs_before_image = !cx.view.has_snapshot_ended(snapshot)
             && cached
                 .record
                 .before_image()
                 .is_none_or(|before_image| before_image.snapshot != snapshot);
-        self.cache.update(line, |record| {
-            let old = std::mem::replace(&mut record.value, value);
+        let journal = &mut cx.commit.journal;
+        let cached = self.change(&cx.view, line, |record| {
+            let old = mem::replace(&mut record.value, value);
             if needs_before_image {
                 record.set_before_image(Some(BeforeImage { snapshot, value: old }));
             }
-            cx.commit.journal.recorder.stamp(record);
+            journal.recorder.stamp(record);
         });
         if is_done_with {
             return;
         }
-        let (Line { key, record, .. }, journal) =
-            (self.change(cx, line, |_| {}), &mut cx.commit.journal);
-        self.cache[line].journaled_at =
+        let Line { key, record, journaled_at, heat, .. } = cached;
+        let is_rewrite = *journaled_at > cx.commit.write_back.through() || heat.is_hot(cx.now_ms);
+        *journaled_at =
             if is_rewrite { journal.push_rewrite(key, record) } else { journal.push(key, record) };
     }
 }

@@ -43,10 +43,12 @@ impl Leases {
         let fetched = self.jobs.get(job).map_or((0, 0), |request| request.fetched);
         let has_asked = self.let_go(job);
         let passed_over = self.passed_over(cx, task);
-        let wants = task.wants(&cx.placement).enumerate();
-        let wants = wants.filter(|(place, _)| !passed_over.contains(place)).map(|(_, want)| want);
-        let wants = wants.filter(|(key, _)| only.is_none_or(|only| only == *key));
-        let needs = self.enlist(job, wants, cx.now_ms);
+        let mut needs = SmallVec::new();
+        task.wants(&cx.placement).enumerate().for_each(|(place, (key, exclusive))| {
+            if !passed_over.contains(&place) && only.is_none_or(|only| only == key) {
+                self.enlist(job, (key, exclusive), &mut needs, cx.now_ms);
+            }
+        });
         let (priority, round_began_ms) = (task.submission.priority, cx.now_ms);
         self.youngest = self.youngest.max(priority);
         let stage = Stage::Running;
@@ -102,31 +104,29 @@ impl Leases {
         cached.filter(|cached| cached.lease == Lease::None).map(|cached| &cached.key)
     }
 
-    /// Lists the job as a user of each of its keys, once.
-    fn enlist<'a>(
+    /// Lists the job as a user of the key, unless it is one.
+    #[inline]
+    fn enlist(
         &mut self,
         job: JobId,
-        wants: impl Iterator<Item = (&'a Key, bool)>,
+        (key, exclusive): (&Key, bool),
+        needs: &mut SmallVec<[Need; 8]>,
         now_ms: u64,
-    ) -> SmallVec<[Need; 8]> {
-        let mut needs = SmallVec::<[Need; 8]>::new();
-        for (key, exclusive) in wants {
-            let line = self.cache.find_or_insert(key, now_ms);
-            let cached = &mut self.cache[line];
-            match cached.last_user_mut().filter(|user| user.job == job) {
-                None => {
-                    cached.add_user(User { job, exclusive, awaiting: false });
-                    needs.push(Need { line, exclusive });
-                }
-                Some(user) if exclusive => {
-                    user.exclusive = true;
-                    let need = needs.iter_mut().find(|need| need.line == line);
-                    need.expect("it has been enlisted").exclusive = true;
-                }
-                Some(_) => {}
+    ) {
+        let line = self.cache.find_or_insert(key, now_ms);
+        let cached = &mut self.cache[line];
+        match cached.last_user_mut().filter(|user| user.job == job) {
+            None => {
+                cached.add_user(User { job, exclusive, awaiting: false });
+                needs.push(Need { line, exclusive });
             }
+            Some(user) if exclusive => {
+                user.exclusive = true;
+                let need = needs.iter_mut().find(|need| need.line == line);
+                need.expect("it has been enlisted").exclusive = true;
+            }
+            Some(_) => {}
         }
-        needs
     }
 
     fn is_replay(&self, request: &LockRequest) -> bool {
@@ -145,9 +145,9 @@ impl Leases {
         let (is_writable, is_decided) = (cached.is_writable(), cached.is_decided_id());
         let mut bytes = cached.record.value_bytes() as u32;
         let mut complete = SmallVec::<[JobId; 4]>::new();
-        for user in
-            cached.users_mut().filter(|user| user.awaiting && (is_writable || !user.exclusive))
-        {
+        let served =
+            cached.users_mut().filter(|user| user.awaiting && (is_writable || !user.exclusive));
+        served.for_each(|user| {
             user.awaiting = false;
             let request = &mut self.jobs[user.job];
             request.has_asked |= has_asked;
@@ -161,8 +161,8 @@ impl Leases {
             if *awaited == 0 || is_decided && request.has_own_id && request.needs[0].line == line {
                 complete.push(user.job);
             }
-        }
-        complete.into_iter().for_each(|job| self.make_ready(cx, job));
+        });
+        complete.iter().for_each(|job| self.make_ready(cx, *job));
         // Those who were waiting get their turn before the key moves on.
         let mut quantum = self.quantum(cx);
         let cached = &mut self.cache[line];
@@ -221,6 +221,7 @@ impl Leases {
         request.has_asked
     }
 
+    #[inline]
     fn delist(&mut self, job: JobId, line: LineId) {
         let cached = &mut self.cache[line];
         cached.remove_user(job);

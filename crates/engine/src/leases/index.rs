@@ -7,7 +7,7 @@ use crate::ids::LineId;
 /// It is split so that growing never stalls the engine for long.
 const TABLES: usize = 256;
 
-pub(super) struct Index(Box<[leaseflow_protocol::Index]>);
+pub(super) struct Index(Box<[leaseflow_protocol::Index; TABLES]>);
 
 /// Set in the number of a key that has no line.
 const DEPARTED: u32 = 1 << 31;
@@ -65,7 +65,7 @@ fn table_of(hash: u64) -> usize {
 
 impl Index {
     pub(super) fn new() -> Self {
-        Self(vec![Default::default(); TABLES].into())
+        Self(Box::new(std::array::from_fn(|_| Default::default())))
     }
 
     #[inline]

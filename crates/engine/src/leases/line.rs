@@ -141,6 +141,7 @@ pub(super) struct Revocation {
 }
 
 impl Line {
+    #[inline]
     pub(super) fn new(key: Key, now_ms: u64) -> Self {
         Self {
             key,
@@ -178,6 +179,7 @@ impl Line {
     }
 
     /// An id is used once. Of a queue's keys only the index has a home, and the rest come to the work.
+    #[inline]
     pub(super) fn can_be_hot(&self) -> bool {
         match self.key.space() {
             Space::Id => false,
@@ -195,6 +197,7 @@ impl Line {
         self.requests().iter().any(|queued| queued.request.terms.is_lender)
     }
 
+    #[inline]
     pub(super) fn is_decided_id(&self) -> bool {
         self.is_usable(false)
             && self.key.space() == Space::Id
@@ -219,6 +222,13 @@ impl Line {
 
     pub(super) fn acquisition(&self) -> Option<&Acquisition> {
         self.contention()?.acquisition.as_deref()
+    }
+
+    pub(super) fn end_attempt(&mut self) {
+        self.awaits_first_claim = false;
+        if let Some(contention) = self.if_contended() {
+            contention.acquisition = None;
+        }
     }
 
     pub(super) fn user_count(&self) -> usize {

@@ -46,30 +46,38 @@ impl<T> Pages<T> {
     }
 
     /// Unlike [`Self::get`], this does not wait to see whether the place is taken.
+    #[inline]
     pub(super) fn prefetch(&self, place: u32) {
-        self.at(place).into_iter().for_each(prefetch);
+        if let Some(item) = self.at(place) {
+            prefetch(item);
+        }
     }
 
-    /// Gives the item's place.
-    pub(super) fn insert(&mut self, item: T) -> u32 {
-        if let Some(place) = self.free.pop() {
-            self.free.iter().nth_back(PREFETCH_DISTANCE).inspect(|later| self.prefetch(**later));
-            *self.at_mut(place) = Some(item);
-            return place;
+    /// Gives the item's place. It is made there, so that it is not copied.
+    #[inline]
+    pub(super) fn insert(&mut self, make: impl FnOnce() -> T) -> u32 {
+        let place = self.free.pop().unwrap_or_else(|| self.grow());
+        if let Some(later) = self.free.len().checked_sub(PREFETCH_DISTANCE + 1) {
+            self.prefetch(self.free[later]);
         }
+        self.at_mut(place).get_or_insert_with(make);
+        place
+    }
+
+    /// Adds a place, which is neither taken nor listed as free.
+    fn grow(&mut self) -> u32 {
         let place = self.capacity;
         if place.is_multiple_of(PAGE_ITEMS) {
             self.pages.push(Vec::with_capacity(PAGE_ITEMS));
         }
-        self.pages[place / PAGE_ITEMS].push(Some(item));
+        self.pages[place / PAGE_ITEMS].push(None);
         self.capacity += 1;
         u32::try_from(place).expect("memory runs out before places do")
     }
 
     pub(super) fn remove(&mut self, place: u32) {
-        assert!(self.get(place).is_some(), "an item is removed once");
+        self.at_mut(place).take().expect("an item is removed once");
         self.free.push(place);
-        *self.at_mut(place) = None;
     }
 }
 
@@ -97,14 +105,14 @@ mod tests {
     fn places_are_kept_and_then_reused_before_a_page_is_added() {
         let count = 2 * PAGE_ITEMS;
         let mut pages = Pages::new();
-        let mut places: Vec<u32> = (0..count).map(|item| pages.insert(item)).collect();
+        let mut places: Vec<u32> = (0..count).map(|item| pages.insert(|| item)).collect();
         for item in (0..count).step_by(7) {
             assert_eq!(pages[places[item]], item);
             pages.remove(places[item]);
             assert_eq!(pages.get(places[item]), None);
         }
         for item in (0..count).step_by(7) {
-            places[item] = pages.insert(item);
+            places[item] = pages.insert(|| item);
         }
         assert_eq!((pages.len(), pages.capacity()), (count, count));
         assert!(places.iter().enumerate().all(|(item, place)| pages[*place] == item));

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 
+use leaseflow_protocol::membership::View;
 use leaseflow_protocol::store::Groups;
 use leaseflow_protocol::time::FIRST_TIME;
 use leaseflow_protocol::{Key, Record, Tenure, Version};
@@ -168,37 +169,35 @@ impl Leases {
     }
 
     /// Changes a held key's record, and gives its line for the caller to journal.
+    #[inline]
     pub(super) fn change(
         &mut self,
-        cx: &Context,
+        view: &View,
         line: LineId,
         change: impl FnOnce(&mut Record),
-    ) -> &Line {
+    ) -> &mut Line {
         assert_eq!(self.cache[line].lease, Lease::Held, "only a held key is changed");
-        let before = self.cache[line].record.stamp();
-        self.cache.update(line, |record| {
-            if record
-                .before_image()
-                .is_some_and(|before_image| cx.view.has_snapshot_ended(before_image.snapshot))
-            {
+        let cached = self.cache.update(line, |record| {
+            let before = record.stamp();
+            if record.before_image().is_some_and(|it| view.has_snapshot_ended(it.snapshot)) {
                 record.set_before_image(None);
             }
             change(record);
+            assert!(record.stamp() >= before, "a key's stamp never falls");
         });
-        let cached = &mut self.cache[line];
         cached.is_token_journaled = true;
-        assert!(cached.record.stamp() >= before, "a key's stamp never falls");
         cached
     }
 
+    #[inline]
     pub(super) fn journal(
         &mut self,
         cx: &mut Context,
         line: LineId,
         change: impl FnOnce(&mut Record),
     ) {
-        let Line { key, record, .. } = self.change(cx, line, change);
-        self.cache[line].journaled_at = cx.commit.journal.push(key, record);
+        let cached = self.change(&cx.view, line, change);
+        cached.journaled_at = cx.commit.journal.push(&cached.key, &cached.record);
     }
 
     /// Journals that a held key goes to `holder`, or to nobody.

@@ -117,17 +117,22 @@ impl Placement {
 
     /// The hot key with the most weight, if there is one.
     pub(crate) fn hottest<'a>(&self, keys: impl Iterator<Item = &'a Key>) -> Option<HottestKey> {
-        let hottest_keys = keys.filter(|key| key.space() != Space::Id).filter_map(|key| match self
-            .residents
-            .get(key)
-        {
-            Some(Resident { usage, invited, is_shed, .. }) => {
-                let home = invited.filter(|_| *is_shed).unwrap_or(self.tenure);
-                Some((key, home, usage.weight()))
+        let mut hottest: Option<(_, _, Weight)> = None;
+        keys.filter(|key| key.space() != Space::Id).for_each(|key| {
+            let (home, weight) = match self.residents.get(key) {
+                Some(Resident { usage, invited, is_shed, .. }) => {
+                    (invited.filter(|_| *is_shed).unwrap_or(self.tenure), usage.weight())
+                }
+                None => match self.routes.get(key) {
+                    Some(route) => (route.holder, route.weight),
+                    None => return,
+                },
+            };
+            if hottest.is_none_or(|(.., most)| weight >= most) {
+                hottest = Some((key, home, weight));
             }
-            None => self.routes.get(key).map(|route| (key, route.holder, route.weight)),
         });
-        let (key, home, weight) = hottest_keys.max_by_key(|(.., weight)| *weight)?;
+        let (key, home, weight) = hottest?;
         (weight > Weight::COLD).then(|| HottestKey { key: key.clone(), home, weight })
     }
 

@@ -25,7 +25,12 @@ const ESCROW_IDLE_MS_MAX: u64 = 60_000;
 
 impl Placement {
     /// What to gather for a declared key: our escrow, if it is a split counter from elsewhere.
+    #[inline]
     pub(crate) fn stand_in<'a>(&'a self, key: &'a Key) -> &'a Key {
+        if self.escrows.is_empty() { key } else { self.escrow_or(key) }
+    }
+
+    fn escrow_or<'a>(&'a self, key: &'a Key) -> &'a Key {
         let escrow = self.escrows.get(key).filter(|_| !self.residents.contains_key(key));
         escrow.map_or(key, |escrow| &escrow.key)
     }

@@ -42,6 +42,7 @@ impl Owner {
     }
 
     /// Whose escrow `key` is, and of which counter.
+    #[inline]
     pub(crate) fn of(key: &Key) -> Option<(Self, &str)> {
         let name = (key.space() == Space::Escrow).then(|| key.name())?;
         let (owner, counter) = name.split_at_checked(Self::PREFIX_BYTES)?;
@@ -125,15 +126,14 @@ impl Split {
     }
 
     /// What a write did to a counter, if it did more than count.
+    #[inline]
     pub(crate) fn events(
         key: &Key,
         before: Option<&[u8]>,
         after: Option<&[u8]>,
     ) -> &'static [Counter] {
-        if key.space() == Space::Id {
-            return &[];
-        }
-        let [was_split, is_split] = [before, after].map(|value| value.is_some_and(Self::is_split));
+        let was_split = before.is_some_and(Self::is_split);
+        let is_split = after.is_some_and(Self::is_split);
         match (key.space(), was_split, is_split) {
             (Space::User, false, true) if after.and_then(|it| Tag::Portion.strip(it)).is_some() => {
                 &[Counter::Splits, Counter::ValueSplits]
