@@ -44,7 +44,9 @@ impl Coordinator {
         let entry = self.cx.commit.journal.open_sequence();
         let mut unfinished = Vec::new();
         self.watch_keys_of(&part);
-        part.runs.iter().for_each(|run| self.leases.prefetch_keys_of(run.job));
+        if !part.is_inline {
+            part.runs.iter().for_each(|run| self.leases.prefetch_keys_of(run.job));
+        }
         for run in part.runs {
             self.jobs[run.job].stopwatch.record_run(part.began_us, self.cx.clock_us);
             match run.end {

@@ -58,6 +58,8 @@ pub struct Part {
     pub(crate) began_us: u32,
     /// Its workflows have lately run into their limits.
     pub(crate) has_suspects: bool,
+    /// It will probably run on the engine's thread, and so never leave that core's cache.
+    pub(crate) is_inline: bool,
     pub(crate) timing: Timing,
     /// The latest snapshot that its workflows are after.
     pub(crate) snapshot: SnapshotEpoch,
@@ -135,6 +137,9 @@ impl Part {
 
     /// Fetches it from whichever core had it last.
     pub(crate) fn prefetch(&self) {
+        if self.is_inline {
+            return;
+        }
         prefetch(&self.runs[..]);
         prefetch(&self.cells[..]);
         prefetch(&self.cell_indexes[..]);

@@ -3,7 +3,7 @@
 //! A key that may be written is with one executor at a time, though perhaps in two of its parts.
 //! Those are checked in in the order that they were checked out.
 
-use std::{iter, mem};
+use std::mem;
 
 use leaseflow_protocol::time::FIRST_TIME;
 use leaseflow_protocol::{BeforeImage, Record, SnapshotEpoch, Space, Tenure, Version};
@@ -134,8 +134,7 @@ impl Leases {
         };
         let (record_bytes, value_bytes) =
             (cached.record.value_bytes(), value.map_or(0, <[u8]>::len));
-        // Unlike `push`, this has room before it makes the cell, and so makes it in place.
-        cells.extend(iter::once_with(|| Cell {
+        cells.push(Cell {
             line,
             key: cached.key.clone(),
             value: cached.record.value.clone(),
@@ -150,7 +149,7 @@ impl Leases {
             writes: 0,
             record_bytes: if writable { record_bytes as u32 } else { 0 },
             before_image_bytes: value_bytes.max(record_bytes - value_bytes) as u32,
-        }));
+        });
         cells.len() - 1
     }
 

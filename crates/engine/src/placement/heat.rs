@@ -34,8 +34,8 @@ impl Heat {
 
     pub(crate) fn uses(&self, now_ms: u64) -> f32 {
         match self.idle_ms(now_ms) {
-            0 => self.uses,
-            idle_ms => self.uses * decay_factor(idle_ms.into()),
+            idle_ms @ 1.. if self.uses != 0.0 => self.uses * decay_factor(idle_ms.into()),
+            _ => self.uses,
         }
     }
 

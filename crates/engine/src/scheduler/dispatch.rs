@@ -398,6 +398,7 @@ impl Scheduler {
             began_ms: cx.now_ms,
             began_us: cx.clock_us,
             has_suspects: false,
+            is_inline: !self.is_parallel,
             timing: Timing::Unstarted,
             snapshot,
             keeps_before_images: !cx.view.has_snapshot_ended(snapshot),
