@@ -90,17 +90,8 @@ impl Scenario {
             previous.is_none() || args.scenarios.contains(&Self::RollingUpgrade),
             "only rolling-upgrade has a use for --previous; leave it out"
         );
-        let has_transfers = matches!(
-            self,
-            Self::StormFlood
-                | Self::Uniform
-                | Self::Skewed
-                | Self::Transfer
-                | Self::HotKey
-                | Self::Spikes
-        );
         ensure!(
-            !has_transfers || args.load.accounts_name().is_none(),
+            !self.has_transfers() || args.load.accounts_name().is_none(),
             "{self} has accounts of its own, and no receipts; leave out --books and --images"
         );
         ensure!(
@@ -201,6 +192,11 @@ impl Scenario {
 
     fn shape(self) -> Option<Shape> {
         SHAPES.into_iter().find_map(|(scenario, shape)| (scenario == self).then_some(shape))
+    }
+
+    fn has_transfers(self) -> bool {
+        use Scenario::{HotKey, Skewed, Spikes, StormFlood, Transfer, Uniform};
+        matches!(self, StormFlood | Uniform | Skewed | Transfer | HotKey | Spikes)
     }
 
     fn is_storm(self) -> bool {
