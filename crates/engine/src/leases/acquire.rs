@@ -83,10 +83,6 @@ impl Leases {
         }
     }
 
-    pub(super) fn end_attempt(&mut self, line: LineId) {
-        self.cache[line].end_attempt();
-    }
-
     pub(super) fn acquisition(&mut self, line: LineId) -> &mut Acquisition {
         self.cache[line].contention_mut().acquisition.as_mut().expect("an attempt is in progress")
     }

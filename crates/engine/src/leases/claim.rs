@@ -106,7 +106,7 @@ impl Leases {
         if cached.users().any(|user| user.awaiting) || !cached.requests().is_empty() {
             return true;
         }
-        self.end_attempt(line);
+        cached.end_attempt();
         self.mark_dirty(line);
         false
     }

@@ -71,7 +71,7 @@ impl Leases {
         cx.commit.journal.recorder.observe(&record);
         cx.snapshots.enter_that_of(&record, &mut cx.commit.journal);
         self.cache.take_read_lease(line, record);
-        self.end_attempt(line);
+        self.cache[line].end_attempt();
         cx.placement.handle_arrival(&self.cache[line].key, None, cx.now_ms);
         self.announce(cx, line, true);
         if let Some(terms) = self.awaited_terms(line) {
