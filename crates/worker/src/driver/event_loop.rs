@@ -328,7 +328,8 @@ impl Driver {
                         self.tally.record_latency(slot, latency);
                     }
                     let advice = self.advice.take_if(|(advised, _)| *advised == ticket);
-                    self.withheld.send(responder, answer, advice.map(|(_, advice)| advice), shell);
+                    let answered = (responder, answer, advice.map(|(_, advice)| advice));
+                    outgoing.answers.extend(self.withheld.let_out(answered));
                 }
                 Action::Advise(ticket, advice) => self.advice = Some((ticket, advice)),
                 Action::Time(ticket, stages, submission) => {

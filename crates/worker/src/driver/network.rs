@@ -13,13 +13,19 @@ use std::sync::Arc;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use leaseflow_engine::{Call, Envelope, Submission};
+use leaseflow_protocol::advice::Advice;
 use leaseflow_protocol::membership::View;
+use leaseflow_protocol::prefetch;
+use leaseflow_protocol::request::Answer;
 use leaseflow_protocol::store::{MetaRequest, PendingReply, Reply, Request};
 use tokio::sync::mpsc;
 
+use crate::clients::responder::Responder;
 use crate::inbox::Input;
 use crate::peers::Peers;
 use crate::shell::Shell;
+
+pub(crate) type Answered = (Responder, Answer, Option<Advice>);
 
 /// What one poll of the engine gave out. The engine bounds its calls in flight, and so these.
 #[derive(Default)]
@@ -28,6 +34,8 @@ pub(crate) struct Outgoing {
     pub(crate) envelopes: Vec<Envelope>,
     /// If it has changed. It has every tenure that a message is sent to.
     pub(crate) view: Option<Arc<View>>,
+    /// Sending one takes a lock and gives back three shared counts, which the connections use too.
+    pub(crate) answers: Vec<Answered>,
     /// Requests that are answered. Memory is far cheaper to free on the thread that allocated it.
     pub(crate) spent: Vec<Arc<Submission>>,
 }
@@ -55,7 +63,9 @@ pub(crate) async fn carry(shell: Arc<Shell>, mut outgoing: mpsc::UnboundedReceiv
             }
             next = outgoing.recv() => next,
         };
-        let Some(Outgoing { calls, envelopes, view: changed, spent }) = next else { return };
+        let Some(Outgoing { calls, envelopes, view: changed, answers, spent }) = next else {
+            return;
+        };
         for (call, request) in calls {
             replies.push(call_store(&shell, request).map(|reply| (call, reply)));
         }
@@ -64,6 +74,8 @@ pub(crate) async fn carry(shell: Arc<Shell>, mut outgoing: mpsc::UnboundedReceiv
             peers.forget_retired(&view);
         }
         envelopes.into_iter().for_each(|envelope| peers.send(envelope, &view));
+        prefetch(&answers[..]);
+        answers.into_iter().for_each(|(to, answer, advice)| to.send(answer, advice, &shell));
         Submission::prefetch_all(spent.iter().map(Arc::as_ref));
     }
 }

@@ -4,13 +4,13 @@
 //! bounded by the memory that each responder has reserved.
 
 use leaseflow_promotion::Service;
-use leaseflow_protocol::advice::Advice;
 use leaseflow_protocol::guard::LAPSED;
 use leaseflow_protocol::load::REPLACED;
 use leaseflow_protocol::membership::View;
 use leaseflow_protocol::request::{Answer, Code, Problem};
 
 use crate::clients::responder::Responder;
+use crate::driver::network::Answered;
 use crate::inbox::Input;
 use crate::shell::Shell;
 
@@ -29,7 +29,9 @@ impl Withheld {
         self.service = if looks { shell.looks.service(guard) } else { Service::Open };
         if self.service != Service::Waiting {
             for (responder, answer) in std::mem::take(&mut self.answers) {
-                self.send(responder, answer, None, shell);
+                if let Some((responder, answer, _)) = self.let_out((responder, answer, None)) {
+                    responder.send(answer, None, shell);
+                }
             }
         }
     }
@@ -52,23 +54,19 @@ impl Withheld {
         }
     }
 
+    /// Gives what to send, unless the answer must wait.
     #[inline]
-    pub(super) fn send(
-        &mut self,
-        responder: Responder,
-        answer: Answer,
-        advice: Option<Advice>,
-        shell: &Shell,
-    ) {
+    pub(super) fn let_out(&mut self, (responder, answer, advice): Answered) -> Option<Answered> {
         match (self.service, &answer) {
             (Service::Open | Service::Draining, _)
-            | (_, Answer::Refused(_) | Answer::Unknown(_)) => {
-                responder.send(answer, advice, shell);
+            | (_, Answer::Refused(_) | Answer::Unknown(_)) => Some((responder, answer, advice)),
+            (Service::Waiting, _) => {
+                self.answers.push((responder, answer));
+                None
             }
-            (Service::Waiting, _) => self.answers.push((responder, answer)),
             (Service::Lapsed | Service::Closed, _) => {
                 let problem = Problem::new(Code::Unavailable, self.refusal().unwrap_or(REPLACED));
-                responder.send(Answer::Unknown(problem), None, shell);
+                Some((responder, Answer::Unknown(problem), None))
             }
         }
     }
