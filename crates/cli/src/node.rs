@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::{Result, bail};
-use leaseflow_cluster::{Cores, ProcessLock};
+use leaseflow_cluster::{Cores, lock_until_exit};
 use leaseflow_net::tls::Transport;
 use leaseflow_protocol::version::{ClusterVersion, Versions};
 
@@ -58,8 +58,8 @@ fn log_filter(text: &str) -> Result<String> {
 }
 
 impl Args {
-    pub(crate) fn lock(&self) -> Result<Option<ProcessLock>> {
-        self.lock_file.as_deref().map(ProcessLock::acquire).transpose()
+    pub(crate) fn lock(&self) -> Result<()> {
+        self.lock_file.as_deref().map_or(Ok(()), lock_until_exit)
     }
 
     /// How a node that listens at `addresses` is to connect.

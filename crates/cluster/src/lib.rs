@@ -26,7 +26,7 @@ mod sync_stretch;
 
 pub use cluster::{Cluster, Guard};
 pub use cores::Cores;
-pub use lock::ProcessLock;
+pub use lock::lock_until_exit;
 pub use node::{Node, Role, StoreKind};
 pub use release::Release;
 pub use spec::{Link, Router, Spec};

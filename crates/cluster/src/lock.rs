@@ -12,27 +12,22 @@ use anyhow::{Context, Result, bail};
 use rustix::fs::{FlockOperation, fcntl_lock};
 use rustix::process::{Flock, FlockType, Pid, fcntl_getlk};
 
-/// Marks this process as the one that runs a node, until it is dropped.
-#[derive(Debug)]
-pub struct ProcessLock {
-    _file: File,
-}
-
-impl ProcessLock {
-    /// Takes the lock at `path`, or names the process that has it.
-    pub fn acquire(path: &Path) -> Result<Self> {
-        let file = open_to_append(path)?;
-        if let Err(error) = fcntl_lock(&file, FlockOperation::NonBlockingLockExclusive) {
-            match holder(path)? {
-                Some(pid) => bail!(
-                    "{} is locked: this node is already running as process {pid}; stop that first",
-                    path.display()
-                ),
-                None => return Err(error).context(format!("cannot lock {}", path.display())),
-            }
+/// Marks this process as the one that runs a node, or names the process that does.
+///
+/// Only its exit frees the lock. Whoever then finds the node gone can read in its log why it ended.
+pub fn lock_until_exit(path: &Path) -> Result<()> {
+    let file = open_to_append(path)?;
+    if let Err(error) = fcntl_lock(&file, FlockOperation::NonBlockingLockExclusive) {
+        match holder(path)? {
+            Some(pid) => bail!(
+                "{} is locked: this node is already running as process {pid}; stop that first",
+                path.display()
+            ),
+            None => return Err(error).context(format!("cannot lock {}", path.display())),
         }
-        Ok(Self { _file: file })
     }
+    std::mem::forget(file);
+    Ok(())
 }
 
 /// Makes the file and its folder if need be.

@@ -125,7 +125,7 @@ impl Args {
 pub(crate) async fn run(args: Args) -> Result<()> {
     let stop = stop_requested()?;
     bound_stopping()?;
-    let _lock = args.node.lock()?;
+    args.node.lock()?;
     let create = args.create;
     let transport = args.node.transport(&[args.listen, args.peer_listen])?;
     let config = NodeConfig { transport, ..args.into_config() };

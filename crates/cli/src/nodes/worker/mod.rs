@@ -22,7 +22,8 @@ pub(crate) struct Args {
 }
 
 pub(crate) async fn run(Args { mut config, store, node }: Args) -> Result<()> {
-    let (mut stop, _lock) = (pin!(stop_requested()?), node.lock()?);
+    let mut stop = pin!(stop_requested()?);
+    node.lock()?;
     config.transport = node.transport(&[config.listen, config.peer_listen])?;
     if store.create {
         let cluster = tokio::select! {
