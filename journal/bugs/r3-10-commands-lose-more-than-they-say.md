@@ -1,6 +1,6 @@
 # The store's commands lost more than their operator was told
 
-All four are fixed, and [one narrower case is left](#what-is-left). The last two fixes were first made in `be07cf92`, and taken out because three tests failed. Each of those failures was the test's or the runbook's.
+All four are fixed, and so is [a narrower case](#what-was-left) that they left. The last two fixes were first made in `be07cf92`, and taken out because three tests failed. Each of those failures was the test's or the runbook's.
 
 ## `--create` on a majority started a group empty
 
@@ -52,11 +52,11 @@ The test on real processes waited for advice from the chosen node, whose marker 
 
 That test's fixture was flaky too. In 2 runs of 9, node 0 came back with the later term in some group, won its election and stopped the other two, so `stores replace` waited for ever. The fixture now restarts those two until their terms are the later.
 
-### What is left
+### What was left
 
 We tried deleting the emptied nodes' markers, to spare the next split its wait. That lost keys in 1 run of 9. With the placement map gone, a parent that replays its log announces its child as new.
 An emptied node with no marker believes that [it has never joined that group](../../crates/store/src/rollback/notes.rs), so two such nodes start it empty without waiting for the chosen node, whose replica stays stopped with the keys.
-The runbook now says to keep the markers, but a reboot loses them. A fix would have a node rebuild the added groups of its placement map from the logs on its disk, before it answers any peer. It was not built, and the case has no test.
+The runbook then said to keep the markers, but a reboot loses them. [That is now fixed](r3-lost-map-starts-a-group-empty.md).
 
 ## A crash that was seen on the way
 

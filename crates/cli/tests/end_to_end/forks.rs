@@ -136,11 +136,14 @@ async fn the_history_of_a_stopped_node_can_be_kept_after_it_is_replaced_and_the_
     assert!(lab.command("stores replace 0 3").stderr.contains("Keep its folder"));
     lab.command("stores spread --record-groups 12").succeeds();
 
-    // As the runbook has it.
+    // As the runbook has it, and with a reboot of the emptied nodes.
     let worker = lab.test.cluster.node("worker-0").unwrap();
     worker.stop().unwrap();
     lab.kill(&[0, 1, 2, 3]);
-    (1..4).for_each(|node| fs::remove_dir_all(&lab.folders(node)[0]).unwrap());
+    for node in 1..4 {
+        fs::remove_dir_all(&lab.folders(node)[0]).unwrap();
+        lab.stores[node].forget_marker().unwrap();
+    }
     fs::remove_file(lab.folders(0)[0].join("chart")).unwrap();
     lab.restart(&[0, 1, 2, 3]).await;
     worker.start().await.unwrap();
@@ -154,7 +157,7 @@ async fn the_history_of_a_stopped_node_can_be_kept_after_it_is_replaced_and_the_
             let asked = lab.test.worker(0).request(Method::GET, &format!("/v1/keys/{key}"));
             let answer = asked.timeout(Duration::from_secs(2)).send().await.ok();
             let status = answer.map(|it| it.status().as_u16()).filter(|it| [200, 404].contains(it));
-            // With no placement map, a child is known and awaited only once its parent has started.
+            // A node may not have opened every replica when it is first told.
             if status.is_none() {
                 lab.command("go-on-without 1 --accept-data-loss");
             }

@@ -66,7 +66,7 @@ impl Context {
             self.refusals.lock().remove(&node);
             self.boot.given_up.lock().remove(&node);
             self.learn(theirs).await?;
-            self.note_answer(node)?;
+            self.note_answer(node).await?;
             self.has_gossiped.store(true, Ordering::Relaxed);
             io::Result::Ok(None)
         });
@@ -168,6 +168,7 @@ impl Context {
         if !placement.merge(news) || placement.version_floor() > directory.versions.newest {
             return Ok(());
         }
+        self.note_strangers(&placement)?;
         let (disk, directory) = (self.disk.clone(), directory.clone());
         blocking(move || {
             let _saving = saving;

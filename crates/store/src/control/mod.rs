@@ -11,6 +11,7 @@ pub(crate) mod moves;
 mod operator;
 pub(crate) mod placement;
 mod plan;
+mod recall;
 pub(crate) mod splits;
 pub(crate) mod upgrade;
 mod zones;

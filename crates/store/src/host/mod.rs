@@ -4,8 +4,8 @@
 //! simulation gives it false ones.
 //!
 //! Any node may come to have any group. A replica is opened once the placement map makes
-//! the node a member, or a peer asks after it. One that has moved away serves nobody,
-//! and is soon [erased](departures), unless it has stopped: that one waits for an operator.
+//! the node a member, a peer asks after it, or the disk has its vote. One that has moved away
+//! serves nobody, and is soon [erased](departures), unless it has stopped: that one waits for an operator.
 
 mod claims;
 mod departures;
@@ -99,6 +99,7 @@ impl Host {
         let syncs = committers.iter().map(|it| it.syncing.clone()).collect();
         directory.learn(disk.placement());
         marker.map(|marker| context.inherit_notes(marker)).transpose()?;
+        context.recall_groups()?;
         context.draw_first_incarnation()?;
         for group in directory.groups().into_iter().filter(|group| context.has_moved_away(*group)) {
             // It was being erased, or never took part.
@@ -111,7 +112,7 @@ impl Host {
         let host =
             Self { context, queues, syncs, marks, marking, slots, claim_connections, gateway };
         for slot in host.add_slots() {
-            if host.is_wanted(&slot, host.has_a_log(slot.group)?) {
+            if host.is_wanted(&slot, host.has_voted(slot.group)?) {
                 host.open_replica(&slot)?;
             }
         }
@@ -159,14 +160,15 @@ impl Host {
         Ok(slot.replica.write().insert(replica).clone())
     }
 
-    fn has_a_log(&self, group: Group) -> io::Result<bool> {
-        Ok(self.context.disk.header(group)? != Header::default())
+    fn has_voted(&self, group: Group) -> io::Result<bool> {
+        Ok(self.context.disk.header(group)?.vote.is_some())
     }
 
-    fn is_wanted(&self, slot: &ReplicaSlot, has_a_log: bool) -> bool {
-        self.context.is_member_of(slot.group)
+    /// One that has voted may have the only record of a move, if the placement map was lost.
+    fn is_wanted(&self, slot: &ReplicaSlot, has_voted: bool) -> bool {
+        has_voted
+            || self.context.is_member_of(slot.group)
             || slot.is_asked_after.load(Ordering::Relaxed)
-            || has_a_log && self.context.has_moved_away(slot.group)
     }
 
     async fn run_replica(self: Arc<Self>, slot: Arc<ReplicaSlot>) -> io::Result<Infallible> {
@@ -185,8 +187,8 @@ impl Host {
     }
 
     async fn open_when_wanted(self: Arc<Self>, slot: Arc<ReplicaSlot>) -> io::Result<Arc<Replica>> {
-        let has_a_log = self.has_a_log(slot.group)?;
-        while !self.is_wanted(&slot, has_a_log) {
+        let has_voted = self.has_voted(slot.group)?;
+        while !self.is_wanted(&slot, has_voted) {
             sleep(MEMBERSHIP_CHECK_INTERVAL).await;
         }
         blocking(move || self.open_replica(&slot)).await

@@ -12,6 +12,7 @@ use leaseflow_protocol::version::ClusterVersion;
 use serde::{Deserialize, Serialize};
 
 use crate::consensus::HardState;
+use crate::control::placement::PlacementMap;
 use crate::membership::{Membership, Nodes};
 use crate::raft::context::Context;
 use crate::rollback::deposits::Deposit;
@@ -74,7 +75,8 @@ impl Context {
     }
 
     /// Once every node has shown its placement map, any other group is younger than this boot.
-    pub(crate) fn note_answer(&self, node: NodeIndex) -> io::Result<()> {
+    pub(crate) async fn note_answer(&self, node: NodeIndex) -> io::Result<()> {
+        let _unchanging = self.saving_placement.lock().await;
         let (placement, mut silent) = (self.directory.placement(), self.other_nodes());
         {
             let answered = &mut self.boot.notebook.lock().answered;
@@ -82,11 +84,21 @@ impl Context {
             silent.retain(|node| !answered.contains(node));
         }
         let have_all = silent.iter().all(|node| placement.has_left(self.identity.shape, *node));
-        let known = self.directory.placement();
         self.note(|notes| {
             if have_all {
-                notes.joined.get_or_insert_with(|| known.added.keys().copied().collect());
+                notes.joined.get_or_insert_with(|| placement.added.keys().copied().collect());
             }
+        })
+    }
+
+    /// For a map that is about to replace this node's. A node that this one had never heard of was not
+    /// among those that answered, so a group that it may have can be of any age.
+    pub(crate) fn note_strangers(&self, next: &PlacementMap) -> io::Result<()> {
+        let known = self.directory.nodes();
+        let mut added = next.added.iter();
+        added.try_for_each(|(group, founding)| {
+            let are_known = (&founding.initial_nodes | &next.desired.nodes).is_subset(&known);
+            if are_known { Ok(()) } else { self.note_joining(*group) }
         })
     }
 

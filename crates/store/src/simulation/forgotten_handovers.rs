@@ -10,6 +10,8 @@ use leaseflow_protocol::store::{JournalRequest, RecordRequest, Reply, Request, S
 use leaseflow_protocol::{AfterImage, FencingToken, Key, Record, Space, Tenure};
 
 use super::disk::Durable;
+use super::lost_maps::settled_without_healing;
+use super::markers::{forget, has_stopped};
 use super::scripts::{SHAPE, append};
 use super::spreading::{await_handovers, is_amid_a_handover};
 use super::world::World;
@@ -59,7 +61,7 @@ fn begin_handover(world: &mut World, nodes: Nodes) {
 }
 
 /// Returns once `parent` has handed `child` all that is its due.
-fn hand_over(world: &mut World, parent: Group, child: Group, nodes: Nodes) {
+pub(super) fn hand_over(world: &mut World, parent: Group, child: Group, nodes: Nodes) {
     play(world, async move |client| {
         loop {
             client.status().await;
@@ -91,7 +93,7 @@ fn go_on_without(world: &mut World, node: NodeIndex) {
     world.run_until("became ready", World::is_ready);
 }
 
-fn give_up_on(world: &mut World, node: NodeIndex) {
+pub(super) fn give_up_on(world: &mut World, node: NodeIndex) {
     world.run_for(3000);
     play(world, async move |client| {
         client.status().await;
@@ -348,4 +350,35 @@ fn an_operator_is_warned_of_lost_keys_before_giving_up_on_any_node() {
         go_on_without(&mut world, 3);
         assert!(succeed(&mut world, 2) < KEYS);
     }
+}
+
+/// A spread has called the roll, and node 0 is lost before the split begins. Its child is then filled
+/// from the other history, and its parent cedes half of its keys to that.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_history_that_forked_amid_a_split_can_be_kept_whole() {
+    let record = Record { value: Some("old".into()), token: FencingToken(9), ..Record::default() };
+    let images = keys().map(|key| AfterImage { key, record: record.clone() }).collect();
+    let write = Request::Records(Shard(0), RecordRequest::WriteBack(images));
+    let mut world = forget(settled_without_healing(1 << 20, 1), [write], 300);
+    world.nodes[0].may_stop_a_replica.set(true);
+    [1, 2].into_iter().for_each(|node| world.start(node));
+    world.run_for(5000);
+    world.add_client(async |client| {
+        while client.take(PARENT, SplitStep::CreateChild(CHILD, [0, 1, 2].into())).await.is_err() {}
+    });
+    world.run_for(8000);
+    hand_over(&mut world, PARENT, CHILD, [0, 1, 2].into());
+    world.start(0);
+    world.run_until("stopped a replica", |world| has_stopped(world, 0));
+    world.run_for(5000);
+
+    world.kill(&[0, 1, 2, 3]);
+    for node in &world.nodes[1..] {
+        let mut disk = node.disk.state();
+        (disk.durable, disk.marks) = Default::default();
+    }
+    (0..4).for_each(|node| world.start(node));
+    go_on_without(&mut world, 1);
+    assert_eq!(succeed(&mut world, 2), KEYS, "known issue");
 }

@@ -12,7 +12,7 @@ use super::backlogs::Backlogs;
 use super::history::History;
 use super::state::State;
 use crate::codec::{decode, encode};
-use crate::consensus::{LogId, Types};
+use crate::consensus::Types;
 use crate::shape::Group;
 use crate::storage::{Cursor, Disk, Table};
 
@@ -56,9 +56,8 @@ impl Saved {
     }
 
     /// How much a table that is not open has applied.
-    pub(crate) fn peek_applied(disk: &dyn Disk, group: Group) -> io::Result<Option<LogId>> {
-        let row = disk.peek_row(group, APPLIED_KEY)?;
-        Ok(row.map(|row| decode::<Applied>(&row)).transpose()?.and_then(|it| it.last_log_id))
+    pub(crate) fn peek(disk: &dyn Disk, group: Group) -> io::Result<Applied> {
+        disk.peek_row(group, APPLIED_KEY)?.map_or(Ok(Applied::default()), |row| decode(&row))
     }
 }
 

@@ -80,7 +80,7 @@ impl Replica {
     ) -> io::Result<Self> {
         // Opening a damaged table may delete files of it, which only the log can make again.
         let purged = log.header().purged;
-        if purged.is_some() && Saved::peek_applied(&*context.disk, group)? < purged {
+        if purged.is_some() && Saved::peek(&*context.disk, group)?.last_log_id < purged {
             return Err(context.disk.condemn(format!("the table of {group} is behind its log")));
         }
         let (table, shape) = (context.disk.open_table(group)?, context.identity.shape);

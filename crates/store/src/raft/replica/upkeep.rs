@@ -1,7 +1,7 @@
 //! A replica's chores: keeping its log short, its group's leader where it belongs, and
 //! its node's placement map up to date.
 //!
-//! None affects what is correct, but for telling a replica that it has moved away.
+//! None affects what is correct, but for telling a replica that it has moved away, or that its group is new.
 
 use std::convert::Infallible;
 use std::f64::consts::GOLDEN_RATIO;
@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep};
 use super::Replica;
 use crate::consensus::LogId;
 use crate::control::placement::PlacementMap;
+use crate::control::splits::key_range::Stage;
 use crate::membership::{Membership, Nodes};
 use crate::raft::Raft;
 use crate::raft::log::index::Landmark;
@@ -232,8 +233,13 @@ impl Replica {
             if !is_member {
                 self.moved_away.notify_waiters();
             }
+            // Any other replica may be replaying the founding of a child that started long ago.
+            let applied = raft.metrics().borrow_watched().last_applied;
+            let is_current = applied.is_some_and(|it| Some(it.leader_id) == self.leading());
             let key_range = self.machine.key_range();
-            if key_range.revision != self.key_range.borrow_watched().revision {
+            let is_founding = key_range.children.iter().any(|it| it.stage == Stage::Founding);
+            let is_news = key_range.revision != self.key_range.borrow_watched().revision;
+            if is_news && (is_current || !is_founding) {
                 self.context.learn(PlacementMap::of_key_range(&key_range)).await?;
                 self.key_range.send_if_different(key_range);
             }
