@@ -229,6 +229,7 @@ impl Supervisor {
             checkpoint_turn: tokio::sync::Semaphore::new(1),
             snapshot_turn: Default::default(),
             hand_backs: Default::default(),
+            preferred_leaders: Default::default(),
             cache_budget: CacheBudget::new(self.config.row_cache_bytes(), self.config.shape),
             runtimes: runtimes.each_ref().map(handles),
             claim_runtimes: handles(&claim_runtimes),

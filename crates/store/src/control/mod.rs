@@ -7,6 +7,7 @@
 pub(crate) mod desired;
 mod gossip;
 pub(crate) mod healing;
+mod leaders;
 pub(crate) mod moves;
 mod operator;
 pub(crate) mod placement;

@@ -10,17 +10,19 @@
 
 use std::collections::BTreeMap;
 
+use itertools::Itertools;
 use leaseflow_protocol::store::Incarnation;
 use leaseflow_protocol::version::ClusterVersion;
 use serde::{Deserialize, Serialize};
 
 use super::desired::{Admission, DesiredPlacement};
 use super::healing::state::Pause;
+use super::leaders::deal;
 use crate::consensus::LogId;
 use crate::control::splits::key_range::{Copies, KeyRange, Stage};
 use crate::membership::{FIRST_LOG_ID, Membership, Nodes};
 use crate::rollback::creation::Creation;
-use crate::shape::{Group, NodeIndex, Shape};
+use crate::shape::{Group, NodeIndex, Shape, Tier};
 
 /// Where a node says that it can be reached. It raises the revision when that changes.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -254,25 +256,44 @@ impl PlacementMap {
         self.is_excused(node) && !self.groups(shape).any(is_member)
     }
 
-    /// Who should lead `group` whenever it can, so that every node leads about as many.
-    pub(crate) fn preferred_leader(&self, shape: Shape, group: Group) -> Option<NodeIndex> {
+    /// Who should lead each group whenever it can, so that every node leads about as many.
+    pub(crate) fn preferred_leaders(&self, shape: Shape) -> BTreeMap<Group, NodeIndex> {
+        let mut leaders = self.leaders_in_turn(shape);
+        if self.moved.is_empty() && self.added.is_empty() {
+            return leaders;
+        }
+        // An earlier release may choose others. But a replica of a record group is warm only if its own
+        // node has chosen it, so none is handed back and forth.
+        leaders.retain(|group, _| group.tier() != Tier::Records);
+        let others_led = leaders.values().copied().counts();
+        let groups = Vec::from_iter(self.groups(shape).filter(|it| it.tier() == Tier::Records));
+        let voters = Vec::from_iter(groups.iter().map(|it| self.membership(shape, *it).voters));
+        // So that a move changes few leaders.
+        let is_founder =
+            |group, node| !self.added.contains_key(&group) && shape.replicas_of(group)[0] == node;
+        let dealt =
+            deal(&voters, |at, node| (!is_founder(groups[at], node), others_led.get(&node)));
+        leaders.extend(groups.iter().zip(dealt).filter_map(|(group, node)| Some((*group, node?))));
+        leaders
+    }
+
+    /// Gives each group to the voter that leads the fewest so far.
+    fn leaders_in_turn(&self, shape: Shape) -> BTreeMap<Group, NodeIndex> {
         let mut led = BTreeMap::<NodeIndex, usize>::new();
         let by_zone = self.journal_leaders_by_zone(shape);
-        for earlier in self.groups(shape) {
-            let leader = if let Some(leader) = by_zone.get(&earlier) {
-                Some(*leader)
-            } else if self.moved.is_empty() && !self.added.contains_key(&earlier) {
-                shape.replicas_of(earlier).first().copied()
+        let choose = |group| {
+            let leader = if let Some(leader) = by_zone.get(&group) {
+                *leader
+            } else if self.moved.is_empty() && !self.added.contains_key(&group) {
+                *shape.replicas_of(group).first()?
             } else {
-                let voters = self.membership(shape, earlier).voters;
-                voters.into_iter().min_by_key(|node| led.get(node).copied())
+                let voters = self.membership(shape, group).voters;
+                voters.into_iter().min_by_key(|node| led.get(node).copied())?
             };
-            if earlier == group {
-                return leader;
-            }
-            *led.entry(leader?).or_default() += 1;
-        }
-        None
+            *led.entry(leader).or_default() += 1;
+            Some((group, leader))
+        };
+        self.groups(shape).map_while(choose).collect()
     }
 }
 
@@ -282,4 +303,20 @@ fn keep_later<K: Ord, V: Ord>(known: &mut BTreeMap<K, V>, mut other: BTreeMap<K,
     let is_news = !other.is_empty();
     known.extend(other);
     is_news
+}
+
+#[test]
+fn after_any_move_no_node_leads_two_record_groups_while_another_could_lead_one() {
+    let shape = Shape { journal_groups: 12, record_groups: 30, ..Shape::for_nodes(30) };
+    for (group, to) in itertools::iproduct!(shape.groups(), [5, 16]) {
+        let voters = shape.replicas_of(group).into_iter().skip(1).chain([to]);
+        let moved = PlacementMap::of_group(group, Membership::founding(Nodes::from_iter(voters)));
+        let mut leaders = moved.preferred_leaders(shape);
+        assert!(
+            leaders.iter().all(|(it, node)| moved.membership(shape, *it).voters.contains(node))
+        );
+        leaders.retain(|it, _| it.tier() == Tier::Records);
+        assert!(leaders.len() == 30 && leaders.values().all_unique(), "{group}: {leaders:?}");
+        assert!(group.tier() == Tier::Records || leaders.values().is_sorted());
+    }
 }

@@ -11,7 +11,7 @@ use tokio::sync::{Mutex, SetOnce};
 use tokio::time::Instant;
 
 use crate::control::healing::state::HealingState;
-use crate::control::placement::Boot;
+use crate::control::placement::{Boot, PlacementMap};
 use crate::health::failover::backoff::HandBacks;
 use crate::membership::Nodes;
 use crate::metrics::Metrics;
@@ -55,6 +55,8 @@ pub struct Context {
     pub is_stopping: AtomicBool,
     pub healing: HealingState,
     pub hand_backs: HandBacks,
+    /// As they were last worked out, and the map that they were from.
+    pub preferred_leaders: parking_lot::Mutex<(Arc<PlacementMap>, BTreeMap<Group, NodeIndex>)>,
 }
 
 /// What a node knows of its present boot.
@@ -145,7 +147,16 @@ impl Context {
     }
 
     pub(crate) fn is_to_lead(&self, group: Group) -> bool {
-        let Identity { shape, index, .. } = self.identity;
-        self.directory.placement().preferred_leader(shape, group) == Some(index)
+        self.preferred_leader(group) == Some(self.identity.index)
+    }
+
+    pub(crate) fn preferred_leader(&self, group: Group) -> Option<NodeIndex> {
+        let placement = self.directory.placement();
+        let (dealt_from, leaders) = &mut *self.preferred_leaders.lock();
+        if leaders.is_empty() || !Arc::ptr_eq(dealt_from, &placement) && *dealt_from != placement {
+            *leaders = placement.preferred_leaders(self.identity.shape);
+        }
+        *dealt_from = placement;
+        leaders.get(&group).copied()
     }
 }

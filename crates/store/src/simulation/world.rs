@@ -195,6 +195,7 @@ impl World {
                 checkpoint_turn: tokio::sync::Semaphore::new(1),
                 snapshot_turn: Default::default(),
                 hand_backs: Default::default(),
+                preferred_leaders: Default::default(),
                 cache_budget: CacheBudget::new(16 << 10, identity.shape),
                 runtimes: Default::default(),
                 claim_runtimes: Vec::new(),

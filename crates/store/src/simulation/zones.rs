@@ -58,7 +58,8 @@ fn a_worker_gets_a_new_tenure_of_its_own_zone_and_leaves_a_group_that_fails_it()
             assert!((1..=tenure.0).all(|it| view.is_retired(Tenure(it)) != numbers.contains(&it)));
         }
         assert_eq!(numbers, [3, 6, 8, 9, 10]);
-        let leader = |it| client.directory.placement().preferred_leader(shape, Group::Journals(it));
+        let leaders = client.directory.placement().preferred_leaders(shape);
+        let leader = |it| leaders.get(&Group::Journals(it)).copied();
         assert_eq!([0, 1, 2].map(leader), [0, 4, 8].map(Some));
     });
     world.kill(&[0]);

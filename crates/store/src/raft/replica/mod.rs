@@ -181,7 +181,7 @@ impl Replica {
     }
 
     pub(crate) fn preferred_leader(&self) -> Option<NodeIndex> {
-        self.context.directory.placement().preferred_leader(self.context.identity.shape, self.group)
+        self.context.preferred_leader(self.group)
     }
 
     pub(crate) fn leading(&self) -> Option<Leadership> {

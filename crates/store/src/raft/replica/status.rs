@@ -38,7 +38,7 @@ impl GroupStatus {
         let overdue = (!overdue.is_empty()).then(|| Obstacle::Awaiting(Vec::from_iter(overdue)));
         let obstacle = obstacle.or(overdue.as_ref()).filter(|_| leader.is_none());
         let membership = directory.membership(group);
-        let preferred = directory.placement().preferred_leader(directory.shape, group);
+        let preferred = context.preferred_leader(group);
         let replicas =
             membership.voters.iter().copied().sorted_by_key(|node| Some(*node) != preferred);
         Self {
