@@ -19,8 +19,10 @@ use std::time::Duration;
 
 use futures::future::{OptionFuture, join_all};
 use futures::{FutureExt, Stream, StreamExt};
+use leaseflow_net::tls::descriptors_max;
 use leaseflow_protocol::version::Program;
 use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{interval, sleep};
 use tokio_util::task::AbortOnDropHandle;
@@ -44,6 +46,7 @@ use crate::threads::blocking;
 const CONNECTIONS_MAX: usize = 32 << 10;
 /// The rest are kept for peers.
 const CLIENT_CONNECTIONS_MAX: usize = 28 << 10;
+const CONNECTIONS_PER_SPARE: usize = 8;
 const MEMBERSHIP_CHECK_INTERVAL: Duration = Duration::from_millis(40);
 /// A sync that has taken this long is hung, and not slow.
 const HUNG_AFTER: Duration = Duration::from_secs(30);
@@ -60,6 +63,8 @@ pub struct Host {
     /// One for each group in the placement map.
     slots: RwLock<BTreeMap<Group, Arc<ReplicaSlot>>>,
     claim_connections: AtomicUsize,
+    /// Room for connections that clients keep in case of an election.
+    spares: Semaphore,
     /// Its links to the other leaders, once a client has used it as a gateway.
     gateway: OnceLock<Arc<Router>>,
 }
@@ -107,8 +112,19 @@ impl Host {
             }
         }
         let (slots, claim_connections, gateway) = Default::default();
-        let host =
-            Self { context, queues, syncs, marks, marking, slots, claim_connections, gateway };
+        let connections_max = descriptors_max().min(CONNECTIONS_MAX as u64) as usize;
+        let spares = Semaphore::new(connections_max / CONNECTIONS_PER_SPARE);
+        let host = Self {
+            context,
+            queues,
+            syncs,
+            marks,
+            marking,
+            slots,
+            claim_connections,
+            spares,
+            gateway,
+        };
         for slot in host.add_slots() {
             if host.is_wanted(&slot, host.has_a_log(slot.group)?) {
                 host.open_replica(&slot)?;
@@ -308,8 +324,15 @@ impl Host {
         let directory = &self.context.directory;
         let is_current = |named| named == directory.placement().incarnation;
         let creation = || directory.placement().creation.id();
-        let (purpose, named) =
-            caller.accept(self.context.identity, directory.spoken(), creation, is_current).await?;
+        let (purpose, named) = loop {
+            let me = self.context.identity;
+            match caller.accept(me, directory.spoken(), creation, is_current).await? {
+                (Purpose::BootId, _) => caller.send(&self.context.boot_id).await?,
+                greeting => break greeting,
+            }
+            let Ok(_room) = self.spares.try_acquire() else { return Ok(()) };
+            caller.reader.arrival().await?;
+        };
         let superseded = OptionFuture::from(named.map(|named| directory.outlive(named)));
         tokio::select! {
             biased;
@@ -341,7 +364,7 @@ impl Host {
                 AbortOnDropHandle::new(runtime.spawn(serving)).await?
             }
             Purpose::Pause => self.context.serve_pause(caller).await,
-            Purpose::BootId => caller.send(&self.context.boot_id).await,
+            Purpose::BootId => unreachable!("it is answered with its greeting"),
             Purpose::Status => caller.send(&self.status()).await,
             Purpose::GoOnWithout(node) => {
                 self.context.boot.given_up.lock().insert(node);

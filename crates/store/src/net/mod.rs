@@ -5,6 +5,7 @@
 //! end has not restarted since the greeting.
 
 pub(crate) mod directory;
+mod spares;
 pub(crate) mod timeouts;
 
 use std::collections::BTreeMap;
@@ -88,6 +89,7 @@ pub enum Purpose {
     /// The node sends an [`Introduction`].
     Introduction,
     /// The node sends the id of its boot, by which it can be told from another with its index.
+    /// If it has room, it then keeps the connection as a spare, and waits for another greeting.
     BootId,
     /// The node sends its status.
     Status,

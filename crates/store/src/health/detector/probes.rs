@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::io;
 
 use futures::StreamExt;
-use futures::future::try_join;
+use futures::future::try_join3;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep};
 
@@ -55,8 +55,9 @@ impl Directory {
     async fn probe(&self, node: NodeIndex, is_client: bool) -> io::Result<Infallible> {
         self.detector.change(node, await_answer);
         let connection = self.dial(node, Purpose::Probes).await?;
+        let probing = self.probe_over(connection, node, is_client);
         // A node that has restarted, or been put back, is first reached here.
-        Ok(try_join(self.probe_over(connection, node, is_client), self.testify(node)).await?.0)
+        Ok(try_join3(probing, self.testify(node), self.keep_spares(node)).await?.0)
     }
 
     async fn probe_over(
