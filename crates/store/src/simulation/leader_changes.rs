@@ -12,7 +12,9 @@ use leaseflow_protocol::{Key, Tenure};
 use tokio::time::sleep;
 
 use super::bad_links::{self, Harm};
+use super::runtime::BLOCKING_MS_MAX;
 use super::scripts::{append, call, settled};
+use super::soft_claims::add_crowd;
 use super::world::{CLIENT_DIALS, CLIENT_DIALS_HANG, World, incompressible};
 use crate::net::{Purpose, Service};
 use crate::rollback::startup::Report;
@@ -80,6 +82,26 @@ fn after_a_record_leaders_death_a_client_dials_only_the_winner() {
     await_more(&mut world, &granted);
     let loser = 3 - world.status(1).unwrap().groups[2].leader.unwrap();
     assert!(!CLIENT_DIALS.take().contains(&format!("store-{loser}")));
+}
+
+#[test]
+fn after_a_record_leaders_death_a_crowd_resends_with_no_new_connection() {
+    let mut world = settled();
+    add_crowd(&mut world, 3);
+    let granted = keep_calling(&mut world, claim);
+    world.run_for(6000);
+    CLIENT_DIALS_HANG.set(true);
+    world.end_process(0);
+    await_more(&mut world, &granted);
+}
+
+#[test]
+fn a_logged_claim_of_a_cached_key_waits_for_no_disk() {
+    let mut world = settled();
+    let answered = keep_calling(&mut world, |_| claim(0));
+    let before = answered.get();
+    BLOCKING_MS_MAX.set(1 << 30);
+    world.run_until("answered many more", |_| answered.get() > before + 100);
 }
 
 #[test]

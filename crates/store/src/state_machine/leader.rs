@@ -4,13 +4,17 @@
 //! The rules are those of [`Grants`]. This finds it the rows, with no lock held while the table
 //! is read, and keeps it to the group's key range.
 
+use std::borrow::Cow;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use leaseflow_machines::{Claim, Directive, GrantLimits, Grants, LeaderEpoch, Records};
+use leaseflow_machines::{
+    Claim, Directive, GrantLimits, Grants, LeaderEpoch, MemoryTable, Records,
+};
 use leaseflow_net::fan_out::all_or_first_error;
-use leaseflow_protocol::{Lines, Record, Value};
+use leaseflow_protocol::store::RecordRequest;
+use leaseflow_protocol::{Key, Lines, Record, Value};
 use tokio::time::Instant;
 
 use super::StateMachine;
@@ -18,7 +22,7 @@ use super::applier::{Applier, Leader};
 use super::prefetch::{Access, Level};
 use super::state::Shard;
 use crate::codec::decode;
-use crate::command::{ClaimOutcome, Command, SplitStep};
+use crate::command::{ClaimOutcome, Command, Outcome, SplitStep};
 use crate::control::splits::key_range::spot_of;
 use crate::storage::Table;
 use crate::storage::table::rows::{RowKey, record_of, row_key};
@@ -109,6 +113,34 @@ impl StateMachine {
                 stored[place] = Some(row.unwrap_or_default());
             }
         }
+    }
+
+    /// No later command is applied meanwhile, and a new leader gets thousands of these. But nearly all
+    /// follow a claim from memory, which has cached their rows.
+    pub(super) async fn answer_logged_claim(&self, claim: &RecordRequest) -> io::Result<Outcome> {
+        let (mut found, mut missed) = (MemoryTable::new(), Vec::new());
+        let mut add =
+            |key: Key, row: &[u8]| record_in(row).map(|it| found.extend(Some(key).zip(it)));
+        for key in claim.keys().map(Cow::into_owned) {
+            match self.applier.lock().cache.peek(&key) {
+                Some(row) => add(key, row)?,
+                None => missed.push(key),
+            }
+        }
+        if !missed.is_empty() {
+            let (table, buffer) = {
+                let cache = &self.applier.lock().cache;
+                (cache.table.clone(), cache.buffer.clone())
+            };
+            let keys = Vec::from_iter(missed.iter().map(row_key));
+            let read = move || table.get_many(&Vec::from_iter(keys.iter().map(|key| &**key)));
+            for (key, stored) in missed.iter().zip(blocking(read).await?) {
+                add(key.clone(), buffer.row_over(key, &stored.unwrap_or_default()))?;
+            }
+        }
+        let applier = self.applier.lock();
+        let Ok(reply) = applier.records().expect("it took a claim").answer(&found, claim);
+        Ok(Outcome::Reply(reply))
     }
 
     /// Reads that may be slow are on other threads.

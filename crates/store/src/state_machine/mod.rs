@@ -35,6 +35,7 @@ use std::time::Duration;
 use futures::{Stream, TryStreamExt};
 use leaseflow_protocol::Value;
 use leaseflow_protocol::compat::Unreadable;
+use leaseflow_protocol::store::RecordRequest;
 use leaseflow_protocol::version::ClusterVersion;
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias;
@@ -289,6 +290,13 @@ impl StateMachine {
             Effect::Answer(answer) => Ok(answer),
             Effect::Unread(Query::Serve(request)) if listing_of(&request).is_some() => {
                 Ok(listing::UNREAD)
+            }
+            Effect::Unread(Query::Serve(claim @ RecordRequest::Claim { .. })) => {
+                self.answer_logged_claim(&claim).await.map(Ok)
+            }
+            // It reads no row, and after a zone's loss a grace period waits for a hundred.
+            Effect::Unread(query @ Query::Serve(RecordRequest::Retire(_))) => {
+                self.applier.lock().reader(query)().map(Ok)
             }
             Effect::Unread(query) => {
                 let reader = self.applier.lock().reader(query);
