@@ -1,13 +1,14 @@
 //! How Leaseflow's processes talk, whatever they have to say.
 //!
 //! [`wire`] frames messages, [`tls`] secures the connections under them, and
-//! [`access`] decides who may do what at an HTTP port. [`names`] dials, and [`fan_out`] waits for
-//! many calls at once.
+//! [`access`] decides who may do what at an HTTP port. [`names`] dials, [`streams`] shares one
+//! connection, and [`fan_out`] waits for many calls at once.
 
 pub mod access;
 pub mod fan_out;
 pub mod lines;
 pub mod names;
+pub mod streams;
 pub mod text;
 pub mod tls;
 pub mod wire;

@@ -91,11 +91,6 @@ impl<R: AsyncRead + Unpin> Reader<R> {
         self.buffer.first_chunk().map_or(0, |header| u32::from_le_bytes(*header) as usize)
     }
 
-    /// Waits until a message has begun to arrive.
-    pub async fn arrival(&mut self) -> io::Result<()> {
-        if self.buffer.is_empty() { self.read().await.map(drop) } else { Ok(()) }
-    }
-
     /// Waits for the other end to hang up, and loses nothing that it sends meanwhile. If that is
     /// much, this waits for ever.
     pub async fn closed(&mut self) -> io::Error {
@@ -151,6 +146,11 @@ impl<R: AsyncRead + Unpin> Reader<R> {
     /// Drops whatever has arrived and has not been read.
     pub fn into_source(self) -> R {
         self.source
+    }
+
+    /// All that follows the last message, for another protocol to read.
+    pub fn into_rest(self) -> impl AsyncRead + Unpin {
+        AsyncReadExt::chain(io::Cursor::new(self.buffer.to_vec()), self.source)
     }
 
     /// The next message, if it has already arrived.

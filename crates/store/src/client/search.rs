@@ -22,6 +22,7 @@ use tokio::sync::{Mutex, Notify, Semaphore};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::consensus::{Leadership, epoch_of};
+use crate::leadership::nonce;
 use crate::membership::Nodes;
 use crate::net::directory::Directory;
 use crate::net::{Connection, Purpose, Service, within};
@@ -34,6 +35,10 @@ pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 pub(super) const QUIET_MAX: Duration = Duration::from_millis(250);
 /// How long a search asks only the announced leader.
 const ANNOUNCEMENT_WAIT: Duration = Duration::from_millis(500);
+/// How long a session stays on a stream: until its failover is over, and then a random while, so that
+/// a crowd's handshakes do not come together.
+const LEISURE_MIN: Duration = Duration::from_secs(2);
+const LEISURE_SPREAD_MS: u64 = 8000;
 /// For each node.
 const DIALS_AT_ONCE_MAX: usize = 2;
 const REDIAL_PAUSE: Duration = Duration::from_millis(25);
@@ -120,6 +125,22 @@ impl Search {
         }
     }
 
+    /// Gives a session that reaches `leader` by a stream a connection of its own.
+    pub(super) async fn dial_at_leisure(
+        self: Arc<Self>,
+        group: Group,
+        leader: Leadership,
+    ) -> Leader {
+        loop {
+            sleep(LEISURE_MIN + Duration::from_millis(nonce() % LEISURE_SPREAD_MS)).await;
+            let dialed = self.directory.dial_over(None, leader.node_id, self.requests(group)).await;
+            match self.await_election(dialed, leader.node_id).await {
+                Ok(found) if found.leadership >= leader => return found,
+                _ => {}
+            }
+        }
+    }
+
     async fn court_announced(&self, group: Group, after: Option<Leadership>) -> Leader {
         let mut latest = self.announced_after(group, after.map(epoch_of).unwrap_or_default()).await;
         loop {
@@ -173,7 +194,7 @@ impl Search {
 
     async fn court(&self, group: Group, node: NodeIndex, after: Option<Leadership>) -> Leader {
         loop {
-            match self.await_election(group, node).await {
+            match self.await_election(self.dial(group, node).await, node).await {
                 Ok(leader) if Some(leader.leadership) > after => return leader,
                 Ok(_) => sleep(QUIET_MAX).await,
                 Err(_) => sleep(REDIAL_PAUSE).await,
@@ -181,8 +202,12 @@ impl Search {
         }
     }
 
-    async fn await_election(&self, group: Group, node: NodeIndex) -> io::Result<Leader> {
-        let mut connection = self.dial(group, node).await?;
+    async fn await_election(
+        &self,
+        dialed: io::Result<Connection>,
+        node: NodeIndex,
+    ) -> io::Result<Leader> {
+        let mut connection = dialed?;
         let patience = self.directory.patience(node, CALL_TIMEOUT);
         Ok(Leader { leadership: within(patience, connection.receive()).await?, connection })
     }
@@ -192,12 +217,15 @@ impl Search {
         let turns = self.turns.lock().await.entry(node).or_insert_with(fresh).clone();
         let _turn = turns.acquire().await;
         tracing::debug!(%group, node, "looking for a leader");
-        let service = Service::Requests(self.directory.last_witnessed(group));
-        let dialed = self.directory.dial(node, Purpose::Replica(group, service)).await;
+        let dialed = self.directory.dial(node, self.requests(group)).await;
         if dialed.is_err() {
             // A refusal comes at once, so it is this that paces the dials to a node that is down.
             sleep(REDIAL_PAUSE).await;
         }
         dialed
+    }
+
+    fn requests(&self, group: Group) -> Purpose {
+        Purpose::Replica(group, Service::Requests(self.directory.last_witnessed(group)))
     }
 }

@@ -171,10 +171,10 @@ impl Driver {
         2 * nodes.map(|node| self.directory.patience(node, CALL_TIMEOUT)).max().unwrap_or_default()
     }
 
-    /// Talks to `leader` until it is lost, or until a later one is found.
+    /// Talks to `leader` until it is lost, or until a later one or a better connection is found.
     async fn converse(&mut self, leader: Leader) -> Option<Leader> {
         self.transfer.record_hang_up();
-        let Connection { mut reader, writer, .. } = leader.connection;
+        let Connection { mut reader, writer, is_stream, .. } = leader.connection;
         let (outbox, unsent) = mpsc::unbounded_channel();
         let send = |call: &Call| outbox.send(call.request.clone()).unwrap_or(());
         let mut sending = pin!(transmit(writer, unsent));
@@ -188,8 +188,14 @@ impl Driver {
         let (mut heard_at, mut advanced_at) = (Instant::now(), Instant::now());
         let mut finishing_since: Option<Instant> = None;
         let mut successor = pin!(self.search.clone().follow(self.group, leader.leadership));
+        let leave_stream = || self.search.clone().dial_at_leisure(self.group, leader.leadership);
+        let (mut dialing, mut dialed) = (is_stream.then(|| Box::pin(leave_stream())), None);
         loop {
             let owed = self.waiting.len();
+            // New calls wait for this, so that none is sent twice or overtakes another.
+            if owed == 0 && dialed.is_some() {
+                return dialed;
+            }
             tokio::select! {
                 biased;
                 response = reader.next_or_part::<Response>() => {
@@ -229,7 +235,8 @@ impl Driver {
                 }
                 later = &mut successor => return Some(later),
                 Some(later) = OptionFuture::from(rival.as_mut()) => return Some(later),
-                call = self.incoming.recv(), if owed == 0 || !self.incoming.is_closed() => {
+                own @ Some(_) = OptionFuture::from(dialing.as_mut()) => (dialing, dialed) = (None, own),
+                call = self.incoming.recv(), if dialed.is_none() && (owed == 0 || !self.incoming.is_closed()) => {
                     let call = call?;
                     if owed == 0 {
                         (heard_at, advanced_at) = (Instant::now(), Instant::now());

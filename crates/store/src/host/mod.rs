@@ -18,11 +18,10 @@ use std::sync::{Arc, OnceLock, RwLock, RwLockReadGuard};
 use std::time::Duration;
 
 use futures::future::{OptionFuture, join_all};
-use futures::{FutureExt, Stream, StreamExt};
-use leaseflow_net::tls::descriptors_max;
+use futures::{FutureExt, Stream, StreamExt, stream};
 use leaseflow_protocol::version::Program;
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::mpsc::{self, Sender};
 use tokio::task::JoinSet;
 use tokio::time::{interval, sleep};
 use tokio_util::task::AbortOnDropHandle;
@@ -30,7 +29,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::client::Router;
 use crate::control::healing::controller::control;
 use crate::control::placement::PlacementMap;
-use crate::net::{Connection, Introduction, Purpose, Service, Testimony};
+use crate::net::{Connection, Introduction, Purpose, Service, Testimony, standing};
 use crate::raft::context::Context;
 use crate::raft::leader_in_touch;
 use crate::raft::log::Log;
@@ -46,7 +45,6 @@ use crate::threads::blocking;
 const CONNECTIONS_MAX: usize = 32 << 10;
 /// The rest are kept for peers.
 const CLIENT_CONNECTIONS_MAX: usize = 28 << 10;
-const CONNECTIONS_PER_SPARE: usize = 8;
 const MEMBERSHIP_CHECK_INTERVAL: Duration = Duration::from_millis(40);
 /// A sync that has taken this long is hung, and not slow.
 const HUNG_AFTER: Duration = Duration::from_secs(30);
@@ -63,8 +61,6 @@ pub struct Host {
     /// One for each group in the placement map.
     slots: RwLock<BTreeMap<Group, Arc<ReplicaSlot>>>,
     claim_connections: AtomicUsize,
-    /// Room for connections that clients keep in case of an election.
-    spares: Semaphore,
     /// Its links to the other leaders, once a client has used it as a gateway.
     gateway: OnceLock<Arc<Router>>,
 }
@@ -112,19 +108,8 @@ impl Host {
             }
         }
         let (slots, claim_connections, gateway) = Default::default();
-        let connections_max = descriptors_max().min(CONNECTIONS_MAX as u64) as usize;
-        let spares = Semaphore::new(connections_max / CONNECTIONS_PER_SPARE);
-        let host = Self {
-            context,
-            queues,
-            syncs,
-            marks,
-            marking,
-            slots,
-            claim_connections,
-            spares,
-            gateway,
-        };
+        let host =
+            Self { context, queues, syncs, marks, marking, slots, claim_connections, gateway };
         for slot in host.add_slots() {
             if host.is_wanted(&slot, host.has_a_log(slot.group)?) {
                 host.open_replica(&slot)?;
@@ -249,12 +234,14 @@ impl Host {
     /// Serves `callers` until any replica fails. Raft's own tasks end only with the runtime.
     pub async fn run(
         self: Arc<Self>,
-        mut callers: impl Stream<Item = Connection> + Unpin,
+        callers: impl Stream<Item = Connection> + Unpin,
     ) -> io::Error {
         if let Err(duplicate) = self.context.check_former_address().await {
             return duplicate;
         }
         let (mut replicas, mut connections) = (JoinSet::new(), JoinSet::new());
+        let (streams, mut opened) = mpsc::channel(CONNECTIONS_MAX);
+        let mut callers = stream::select(callers, stream::poll_fn(|cx| opened.poll_recv(cx)));
         let mut unrun: Vec<_> = self.slots().values().cloned().collect();
         let mut checks = interval(MEMBERSHIP_CHECK_INTERVAL);
         let context = self.context.clone();
@@ -289,7 +276,7 @@ impl Host {
                 _ = checks.tick() => unrun = self.add_slots(),
                 Some(mut caller) = callers.next(), if connections.len() < CONNECTIONS_MAX => {
                     caller.is_in_reserve = connections.len() >= CLIENT_CONNECTIONS_MAX;
-                    connections.spawn(self.clone().serve(caller));
+                    connections.spawn(self.clone().serve(caller, streams.clone()));
                 }
             }
         }
@@ -320,31 +307,34 @@ impl Host {
         }
     }
 
-    async fn serve(self: Arc<Self>, mut caller: Connection) -> io::Result<()> {
+    async fn serve(
+        self: Arc<Self>,
+        mut caller: Connection,
+        streams: Sender<Connection>,
+    ) -> io::Result<()> {
         let directory = &self.context.directory;
         let is_current = |named| named == directory.placement().incarnation;
         let creation = || directory.placement().creation.id();
-        let (purpose, named) = loop {
-            let me = self.context.identity;
-            match caller.accept(me, directory.spoken(), creation, is_current).await? {
-                (Purpose::BootId, _) => caller.send(&self.context.boot_id).await?,
-                greeting => break greeting,
-            }
-            let Ok(_room) = self.spares.try_acquire() else { return Ok(()) };
-            caller.reader.arrival().await?;
-        };
+        let (purpose, named) =
+            caller.accept(self.context.identity, directory.spoken(), creation, is_current).await?;
         let superseded = OptionFuture::from(named.map(|named| directory.outlive(named)));
         tokio::select! {
             biased;
             Some(()) = superseded => Err(io::Error::other("the store is a new incarnation")),
-            served = self.clone().serve_for(purpose, caller) => served,
+            served = self.clone().serve_for(purpose, caller, streams) => served,
         }
+    }
+
+    fn next_claim_runtime(&self) -> &Handle {
+        let runtimes = &self.context.claim_runtimes;
+        &runtimes[self.claim_connections.fetch_add(1, Ordering::Relaxed) % runtimes.len()]
     }
 
     async fn serve_for(
         self: Arc<Self>,
         purpose: Purpose,
         mut caller: Connection,
+        streams: Sender<Connection>,
     ) -> io::Result<()> {
         let identity = self.context.identity;
         match purpose {
@@ -364,7 +354,7 @@ impl Host {
                 AbortOnDropHandle::new(runtime.spawn(serving)).await?
             }
             Purpose::Pause => self.context.serve_pause(caller).await,
-            Purpose::BootId => unreachable!("it is answered with its greeting"),
+            Purpose::BootId => caller.send(&self.context.boot_id).await,
             Purpose::Status => caller.send(&self.status()).await,
             Purpose::GoOnWithout(node) => {
                 self.context.boot.given_up.lock().insert(node);
@@ -382,13 +372,13 @@ impl Host {
                 caller.send(&()).await
             }
             Purpose::Claims => {
-                let (number, runtimes) = (
-                    self.claim_connections.fetch_add(1, Ordering::Relaxed),
-                    &self.context.claim_runtimes,
-                );
-                let (runtime, host) = (&runtimes[number % runtimes.len()], self.clone());
+                let (runtime, host) = (self.next_claim_runtime(), self.clone());
                 let serving = async move { claims::serve(&host, caller.moved_here()?).await };
                 AbortOnDropHandle::new(runtime.spawn(serving)).await?
+            }
+            Purpose::Streams => {
+                let serving = async move { standing::serve(caller.moved_here()?, streams).await };
+                AbortOnDropHandle::new(self.next_claim_runtime().spawn(serving)).await?
             }
             Purpose::Replica(group, service) => {
                 let missing = || io::Error::other(format!("this node has no replica of {group}"));

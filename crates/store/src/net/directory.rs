@@ -4,27 +4,24 @@
 //! since two processes may well reach the same node in different ways.
 
 use std::collections::BTreeMap;
-use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use leaseflow_net::streams::Opener;
 use leaseflow_protocol::store::Incarnation;
 use leaseflow_protocol::version::{ClusterVersion, Versions};
 use openraft::async_runtime::{WatchReceiver, WatchSender};
 use parking_lot::Mutex;
-use scopeguard::ScopeGuard;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::Notify;
-use tokio::time::sleep;
 
 use crate::control::placement::PlacementMap;
 use crate::fingerprint::Fingerprint;
 use crate::health::detector::Detector;
 use crate::membership::{Membership, Nodes};
-use crate::net::spares::Spares;
 use crate::net::timeouts::Pace;
 use crate::net::{Callee, Connection, DIAL_TIMEOUT, Network, Purpose, Service, Testimony, within};
 use crate::rollback::creation::Creation;
@@ -33,10 +30,6 @@ use crate::shape::{ClusterId, Group, Identity, NodeIndex, Shape};
 use crate::status::NodeStatus;
 use crate::storage::LogEnds;
 use crate::watch;
-
-/// Between dials for spares. 300 clients take about a fifth of a core at a node, until they have all.
-const SPARE_INTERVAL: Duration = Duration::from_secs(1);
-const SPARE_STAGGER: Duration = Duration::from_millis(20);
 
 /// Clones learn together.
 #[derive(Clone)]
@@ -56,7 +49,7 @@ pub struct Directory {
     witnessed: Arc<Mutex<Testimony>>,
     placement: watch::Sender<Arc<PlacementMap>>,
     paces: Arc<Mutex<BTreeMap<NodeIndex, Arc<Pace>>>>,
-    spares: Arc<Spares>,
+    pub(super) standing: Arc<Mutex<BTreeMap<NodeIndex, Opener>>>,
 }
 
 impl Directory {
@@ -81,7 +74,7 @@ impl Directory {
             versions,
             placement,
             paces,
-            spares: Arc::default(),
+            standing: Arc::default(),
         }
     }
 
@@ -93,7 +86,7 @@ impl Directory {
     /// A worker's, for the latest incarnation that this one knows of.
     pub(crate) fn bound(&self) -> Self {
         let bound_to = Some(self.placement().incarnation);
-        Self { bound_to, witnessed: Arc::default(), ..self.clone() }
+        Self { bound_to, witnessed: Arc::default(), standing: Arc::default(), ..self.clone() }
     }
 
     /// One that looks for `node` at `address`, and is of no use for any other.
@@ -196,26 +189,35 @@ impl Directory {
     }
 
     pub(crate) async fn dial(&self, index: NodeIndex, purpose: Purpose) -> io::Result<Connection> {
+        self.dial_over(self.open_stream(index, purpose), index, purpose).await
+    }
+
+    /// With no `stream`, this opens a connection.
+    pub(crate) async fn dial_over(
+        &self,
+        stream: Option<Connection>,
+        index: NodeIndex,
+        purpose: Purpose,
+    ) -> io::Result<Connection> {
         let address = self.address(index);
         let address = address.ok_or_else(|| io::Error::other(format!("no store node {index}")))?;
         let identity = Identity { cluster: self.cluster, shape: self.shape, index };
         let creation = self.placement().creation.id();
         let to = Callee { identity, incarnation: self.bound_to, creation };
         let pace = self.pace(index);
+        let is_stream = stream.is_some();
         let dialing = async {
-            if let Some(spare) = self.spares.take(index, purpose) {
-                // If this one fails or is given up on, the rest are probably dead too.
-                let doubt = scopeguard::guard((), |()| self.spares.hang_up(index));
-                if let Ok(connection) = spare.greet(self.spoken(), Some(to), purpose).await {
-                    ScopeGuard::into_inner(doubt);
-                    return Ok(connection);
-                }
-            }
-            Connection::dial(self.network.as_ref(), &address, self.spoken(), Some(to), purpose)
-                .await
+            let connection = match stream {
+                Some(stream) => stream,
+                None => self.network.connect(&address).await?,
+            };
+            connection.greet(self.spoken(), Some(to), purpose).await
         };
         let dialed = pace.time(pace.patience(DIAL_TIMEOUT), dialing).await;
         if dialed.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::TimedOut) {
+            if is_stream {
+                self.forget_standing(index);
+            }
             let (route, versions) = ((self.network.clone(), address.clone()), self.spoken());
             pace.scout(move || {
                 let (network, address) = route.clone();
@@ -231,23 +233,6 @@ impl Directory {
             }
             io::Error::new(error.kind(), format!("store node {index} at {address}: {error}"))
         })
-    }
-
-    /// Run it only while `node` is seen to answer, since nothing else shows that a spare is dead.
-    pub(crate) async fn keep_spares(&self, node: NodeIndex) -> io::Result<Infallible> {
-        let _hang_up = scopeguard::guard((), |()| self.spares.hang_up(node));
-        loop {
-            self.detector.pause(SPARE_INTERVAL).await;
-            if self.detector.call_interval_ms() > 0 && self.spares.lacks(node) {
-                // Or one process's handshakes with all the nodes would hold up its thread together.
-                sleep(SPARE_STAGGER * u32::from(node)).await;
-                if let Ok(mut spare) = self.dial(node, Purpose::BootId).await
-                    && within(DIAL_TIMEOUT, spare.receive::<u64>()).await.is_ok()
-                {
-                    self.spares.add(node, spare);
-                }
-            }
-        }
     }
 
     /// For the purposes that a node answers with one message.

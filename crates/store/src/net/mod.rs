@@ -5,7 +5,7 @@
 //! end has not restarted since the greeting.
 
 pub(crate) mod directory;
-mod spares;
+pub(crate) mod standing;
 pub(crate) mod timeouts;
 
 use std::collections::BTreeMap;
@@ -89,7 +89,6 @@ pub enum Purpose {
     /// The node sends an [`Introduction`].
     Introduction,
     /// The node sends the id of its boot, by which it can be told from another with its index.
-    /// If it has room, it then keeps the connection as a spare, and waits for another greeting.
     BootId,
     /// The node sends its status.
     Status,
@@ -110,6 +109,8 @@ pub enum Purpose {
     /// The node's replica of this group may go on though it lacks old keys. The node sends `()`.
     /// Only a node whose status has shown that lack is asked, so no earlier release ever is.
     AcceptLostKeys(Group),
+    /// The caller opens streams, and greets the node on each as on a connection. See [`standing`].
+    Streams,
 }
 
 impl Purpose {
@@ -265,6 +266,8 @@ pub struct Connection {
     pub writer: Writer,
     /// Whether it takes room that is kept for the node's peers.
     pub is_in_reserve: bool,
+    /// Whether this process opened it on a [`standing`] connection.
+    pub is_stream: bool,
 }
 
 impl Connection {
@@ -279,7 +282,11 @@ impl Connection {
     fn split(socket: Socket) -> Self {
         let (reader, writer) = tokio::io::split(socket);
         let (reader, writer) = (Reader::new(reader, FRAME_BYTES_MAX), Writer::new(writer));
-        Self { reader, writer, is_in_reserve: false }
+        Self { reader, writer, is_in_reserve: false, is_stream: false }
+    }
+
+    fn into_bytes(self) -> impl AsyncRead + AsyncWrite + Unpin {
+        tokio::io::join(self.reader.into_rest(), self.writer.into_sink())
     }
 
     /// Has this runtime watch the socket, in place of the one that accepted it. Call it

@@ -14,13 +14,13 @@ use tokio::time::sleep;
 use super::bad_links::{self, Harm};
 use super::runtime::BLOCKING_MS_MAX;
 use super::scripts::{append, call, settled};
-use super::soft_claims::add_crowd;
 use super::world::{CLIENT_DIALS, CLIENT_DIALS_HANG, World, incompressible};
+use crate::client::Client;
 use crate::net::{Purpose, Service};
 use crate::rollback::startup::Report;
 use crate::shape::Group;
 
-fn claim(number: u64) -> Request {
+pub(super) fn claim(number: u64) -> Request {
     let keys = vec![Key::user(&number.to_string())];
     Request::Records(Shard(0), RecordRequest::claim(Tenure(1), keys, Vec::new()))
 }
@@ -29,23 +29,25 @@ fn claim(number: u64) -> Request {
 fn keep_calling(world: &mut World, request: fn(u64) -> Request) -> Rc<Cell<u64>> {
     let done = Rc::new(Cell::new(0));
     let count = done.clone();
-    world.add_client(async move |client| {
-        loop {
-            let is_done = match client.call(request(count.get() + 1)).await {
-                Ok(Reply::Claimed(all)) => {
-                    matches!(&all[..], [Claimed::Record(it)] if it.holder.is_some())
-                }
-                reply => reply.is_ok(),
-            };
-            count.set(count.get() + u64::from(is_done));
-            sleep(Duration::from_millis(1)).await;
-        }
-    });
+    world.add_client(async move |client| call_for_ever(&client, request, &count).await);
     world.run_until("began", |_| done.get() > 100);
     done
 }
 
-fn await_more(world: &mut World, done: &Cell<u64>) {
+pub(super) async fn call_for_ever(client: &Client, request: fn(u64) -> Request, count: &Cell<u64>) {
+    loop {
+        let is_done = match client.call(request(count.get() + 1)).await {
+            Ok(Reply::Claimed(all)) => {
+                matches!(&all[..], [Claimed::Record(it)] if it.holder.is_some())
+            }
+            reply => reply.is_ok(),
+        };
+        count.set(count.get() + u64::from(is_done));
+        sleep(Duration::from_millis(1)).await;
+    }
+}
+
+pub(super) fn await_more(world: &mut World, done: &Cell<u64>) {
     let before = done.get();
     world.run_until("went on", |_| done.get() > before + 10);
 }
@@ -82,17 +84,6 @@ fn after_a_record_leaders_death_a_client_dials_only_the_winner() {
     await_more(&mut world, &granted);
     let loser = 3 - world.status(1).unwrap().groups[2].leader.unwrap();
     assert!(!CLIENT_DIALS.take().contains(&format!("store-{loser}")));
-}
-
-#[test]
-fn after_a_record_leaders_death_a_crowd_resends_with_no_new_connection() {
-    let mut world = settled();
-    add_crowd(&mut world, 3);
-    let granted = keep_calling(&mut world, claim);
-    world.run_for(6000);
-    CLIENT_DIALS_HANG.set(true);
-    world.end_process(0);
-    await_more(&mut world, &granted);
 }
 
 #[test]

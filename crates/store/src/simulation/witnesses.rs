@@ -253,7 +253,7 @@ fn a_store_that_is_put_back_with_all_its_markers_serves_as_a_new_incarnation() {
     assert_eq!(has_the_write(&mut world), Some(false));
 }
 
-fn last_entry(world: &World) -> Entry {
+pub(super) fn last_entry(world: &World) -> Entry {
     let disk = &world.nodes[0].disk;
     let index = disk.header(JOURNALS).unwrap().last.unwrap().index;
     disk.entries(JOURNALS, index..index + 1, usize::MAX).unwrap().remove(0)

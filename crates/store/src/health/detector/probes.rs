@@ -3,9 +3,9 @@
 use std::convert::Infallible;
 use std::io;
 
-use futures::StreamExt;
-use futures::future::try_join3;
+use futures::future::{OptionFuture, try_join3};
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep};
 
 use super::{Echo, Link, PROBE_INTERVAL, PROBE_TIMEOUT, Probe};
@@ -56,8 +56,9 @@ impl Directory {
         self.detector.change(node, await_answer);
         let connection = self.dial(node, Purpose::Probes).await?;
         let probing = self.probe_over(connection, node, is_client);
+        let standing = OptionFuture::from(is_client.then(|| self.keep_standing(node)));
         // A node that has restarted, or been put back, is first reached here.
-        Ok(try_join3(probing, self.testify(node), self.keep_spares(node)).await?.0)
+        Ok(try_join3(probing, self.testify(node), standing.map(Option::transpose)).await?.0)
     }
 
     async fn probe_over(
