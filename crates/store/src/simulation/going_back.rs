@@ -207,20 +207,26 @@ fn a_store_whose_disks_go_back_one_after_the_other_is_a_new_incarnation() {
 fn no_group_that_has_lost_a_write_answers_while_the_second_old_disk_is_away() {
     for seed in seeds(0..12) {
         let (mut world, worker, committed) = put_two_back(seed);
-        let last = |node: usize, group| world.nodes[node].disk.header(group).unwrap().last;
-        let kept = GROUPS.map(|group| last(1, group).max(last(2, group)));
-        let shortened = (0..GROUPS.len()).filter(|group| kept[*group] < committed[*group]);
-        let their_replies =
-            || Vec::from_iter(shortened.clone().map(|group| worker.replies_of[group].get()));
-        let before = their_replies();
-        assert!(!before.is_empty());
+        let before = worker.replies_of.each_ref().map(Cell::get);
         world.run_for(500 * (1 + seed % 3));
+        // Only now, since node 0's last entries may still have been on their way to a disk.
+        let is_kept = |group: usize| {
+            world.nodes[1..].iter().any(|node| {
+                let durable = &node.disk.state().durable;
+                let ids = durable.entries_of(GROUPS[group]).map(|entry| Some(entry.log_id));
+                Vec::from_iter(ids).contains(&committed[group])
+            })
+        };
+        let shortened = Vec::from_iter((0..GROUPS.len()).filter(|group| !is_kept(*group)));
+        assert!(!shortened.is_empty());
         start_all(&mut world);
         world.run_until("told the worker", |_| worker.is_superseded.get());
         // For replies that were on their way.
         world.run_for(50);
         assert_superseded(&mut world, &worker, worker.replies.get());
-        assert_eq!(their_replies(), before);
+        for group in shortened {
+            assert_eq!(worker.replies_of[group].get(), before[group], "{}", GROUPS[group]);
+        }
     }
 }
 
