@@ -1,0 +1,46 @@
+# A failover that opens no connection
+
+**The problem.** After an election every worker dialled the winner: twice for each record group, to resend and for its write-backs. For a journal group or the meta group it dialled every replica.
+A worker that had found no leader for a second also dialled every node, to ask whether the group had moved. With 300 workers, each of these is hundreds or thousands of mutual TLS handshakes, on the one thread
+of a node that accepts. Live workers' renewals were then late, and a killed leader cost a second whose p99 was 750 ms or worse.
+
+**What we built.** In a crowded store, each client keeps one [standing connection](../crates/store/src/net/standing.rs) to each node. Calls to a leader, surveys and requests for a status open a
+[stream](../crates/net/src/streams.rs) on it, and greet the node there as on any connection. So the check of what a worker has witnessed is made when the stream opens, however old the connection is.
+A session that is still on a stream after 2 to 10 s dials for itself, and moves over at a moment when it is owed no answer.
+
+## Options
+
+| Way | Verdict |
+|---|---|
+| Five spare connections to each node, greeted when they are taken | Built first, and kept in `8ab412e4`. They cost five handshakes and descriptors for each pair, take 5 s to refill, and run out when a node wins three groups or workers survey. |
+| All sessions on streams for good, on two connections for short and long messages | Not built. A connection is handed to the thread of its group, but a stream is read by one thread and served by another. That is two more wake-ups in every commit. A long message would also have to be told from a short one before it is sent. |
+| **Streams at once, and a connection of its own later** | Chosen. A calm cluster has the same connections and threads as before, and one idle connection more for each pair. |
+| Streams in every store, crowded or not | Not built. Six workers' handshakes take milliseconds, and their traffic is what would suffer from a shared thread. So a store that is not crowded runs none of this. |
+| Resuming TLS sessions | A resumed session shows no certificate to judge, and TCP's round trip and the key exchange stay. |
+| Announcing the leaders of journal groups and of the meta group too | Not built. A session that is owed an answer already waits at the other replicas from 250 ms on, and an election takes 400. With streams that wait costs no handshake. The search must stay in any case, for the last release's nodes and for clients that never claim. |
+
+**The library** is `h2`, which the program already had. We did not try `yamux`. A simulation must replay, and `h2` looks at the wall clock only to forget streams that were reset,
+and we have it forget them at once. Its limits against floods of resets had to be raised, since a search gives up on most of the streams that it opens.
+
+## Figures
+
+FIGURES
+
+## The other dials of a failover
+
+These are from reading the code.
+
+| Who | When | Verdict |
+|---|---|---|
+| A recovery | It opens sessions to the dead tenure's journal group, and retires it at each record group | They are streams now |
+| Gateways | Every worker and every gateway already has a connection for claims to each node | None is opened |
+| Store nodes | A pre-vote, a vote, appends and a few checks, for each group and follower | Tens in all, whatever the number of workers. Left as they are. |
+| The archive | A keeper reads the store through its worker's client | Nothing of its own |
+| Workers to each other | A worker dials another when it first has something to say | Not changed. See the figures. |
+| A node that returns | Each worker dials it for probes, testimony, claims and streams | Four handshakes for each worker, before the node leads anything |
+
+## A test that was wrong
+
+Answering logged claims from the cache changed the simulation's timing, and `no_group_that_has_lost_a_write_answers_while_the_second_old_disk_is_away` failed: a group that lacked a committed entry seemed to answer.
+In a later build, 2 seeds of 149 failed. In both, a follower had been sent the entry, and had it on its disk within 10 ms of the moment at which the test looked. So nothing was lost, and the group was right to go on.
+The test now looks for the committed entry itself, just before the old leader starts again.
