@@ -26,6 +26,9 @@ and we have it forget them at once. Its limits against floods of resets had to b
 
 FIGURES
 
+**A wrong first draft.** A session whose own dial failed tried again every few seconds. But an idle session may be on a stream to a node that has since handed its group over, and each worker then dialled that node for ever.
+Only counting the dials of real processes showed it. Such a session now hangs up, and searches at its next call.
+
 ## The other dials of a failover
 
 These are from reading the code.

@@ -125,20 +125,16 @@ impl Search {
         }
     }
 
-    /// Gives a session that reaches `leader` by a stream a connection of its own.
+    /// Gives a session that reaches `leader` by a stream a connection of its own. `None` if that
+    /// fails, as when the node no longer leads.
     pub(super) async fn dial_at_leisure(
         self: Arc<Self>,
         group: Group,
         leader: Leadership,
-    ) -> Leader {
-        loop {
-            sleep(LEISURE_MIN + Duration::from_millis(nonce() % LEISURE_SPREAD_MS)).await;
-            let dialed = self.directory.dial_over(None, leader.node_id, self.requests(group)).await;
-            match self.await_election(dialed, leader.node_id).await {
-                Ok(found) if found.leadership >= leader => return found,
-                _ => {}
-            }
-        }
+    ) -> Option<Leader> {
+        sleep(LEISURE_MIN + Duration::from_millis(nonce() % LEISURE_SPREAD_MS)).await;
+        let dialed = self.directory.dial_over(None, leader.node_id, self.requests(group)).await;
+        self.await_election(dialed, leader.node_id).await.ok().filter(|it| it.leadership >= leader)
     }
 
     async fn court_announced(&self, group: Group, after: Option<Leadership>) -> Leader {

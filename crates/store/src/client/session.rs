@@ -192,9 +192,10 @@ impl Driver {
         let (mut dialing, mut dialed) = (is_stream.then(|| Box::pin(leave_stream())), None);
         loop {
             let owed = self.waiting.len();
-            // New calls wait for this, so that none is sent twice or overtakes another.
-            if owed == 0 && dialed.is_some() {
-                return dialed;
+            // New calls wait for this, so that none is sent twice or overtakes another. If the dial
+            // has failed, the next call searches afresh.
+            if let Some(own) = dialed.take_if(|_| owed == 0) {
+                return own;
             }
             tokio::select! {
                 biased;

@@ -76,6 +76,27 @@ fn each_session_later_dials_once_for_itself_and_goes_on() {
 }
 
 #[test]
+fn an_idle_session_whose_own_dial_fails_dials_no_more_until_it_is_used() {
+    let (mut world, answers) = (settled(), Rc::new(Cell::new(0)));
+    add_crowd(&mut world, 1);
+    let count = answers.clone();
+    world.add_client(async move |client| {
+        let worker = client.successor().await.unwrap();
+        sleep(Duration::from_secs(3)).await;
+        CLIENT_DIALS_HANG.set(true);
+        for sequence in 1.. {
+            insist(&worker, append(sequence)).await;
+            count.set(sequence);
+            sleep(Duration::from_secs(30)).await;
+        }
+    });
+    world.run_for(18_000);
+    CLIENT_DIALS.take();
+    world.run_for(16_000);
+    assert_eq!((CLIENT_DIALS.take().len(), answers.get()), (0, 2));
+}
+
+#[test]
 fn a_stream_is_refused_by_a_leader_that_lacks_what_its_worker_has_witnessed_since_it_connected() {
     let (mut world, answers) = (with_a_bystander(1 << 20), Rc::new(Cell::new(0)));
     add_crowd(&mut world, 1);
