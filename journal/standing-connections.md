@@ -12,7 +12,7 @@ A session that is still on a stream after 2 to 10 s dials for itself, and moves 
 
 | Way | Verdict |
 |---|---|
-| Five spare connections to each node, greeted when they are taken | Built first, and kept in `8ab412e4`. They cost five handshakes and descriptors for each pair, take 5 s to refill, and run out when a node wins three groups or workers survey. |
+| Five spare connections to each node, greeted when they are taken | Built first, and kept in `8ab412e4`. They cost five handshakes and descriptors for each pair, take seconds to refill, and by the code run out when a node wins three groups or workers survey. |
 | All sessions on streams for good, on two connections for short and long messages | Not built. A connection is handed to the thread of its group, but a stream is read by one thread and served by another. That is two more wake-ups in every commit. A long message would also have to be told from a short one before it is sent. |
 | **Streams at once, and a connection of its own later** | Chosen. A calm cluster has the same connections and threads as before, and one idle connection more for each pair. |
 | Streams in every store, crowded or not | Not built. Six workers' handshakes take milliseconds, and their traffic is what would suffer from a shared thread. So a store that is not crowded runs none of this. |
@@ -24,20 +24,37 @@ and we have it forget them at once. Its limits against floods of resets had to b
 
 ## Figures
 
-FIGURES
+**Nothing here was timed.** We got no idle machine, so the goal of 300 ms for a killed leader's worst second is unproved, and so is the gain of each change. On a busy machine that second's p99 was 0.7 to 1.1 s
+with every program, and 3.4 s in one run with streams. These are counts of calls to `connect`, from workers to store nodes that were still up. They are from `bench --crowd --workers 48 --stores 6 --rate 500`, with a call interval of 2 ms.
+
+| | The 2 s before the fault | The 2 s from it on | Later |
+|---|---|---|---|
+| Killed leader, before | 0, 0 | 130, 170 | Nearly none |
+| With spares, which were still being dialled | 136 | 276 | Up to 75 a second, for 9 s |
+| With streams | 87, 22 | 57, 28 | Up to 32 a second, for 10 s |
+| Frozen zone, before | 3 | 238 | It collapsed, though it was slow before the fault too |
+| With streams | 14 | 10 | 375 in the 2 s of its return |
+
+So with streams a fault adds little or nothing to what was being dialled anyway. That was sessions which left their streams, and the fault of the first draft below, which this program still had.
+In the simulation, which has the final code, one worker dials surviving nodes 5 times in a failover without streams, and 28 times in 5 s with no leader. With streams it dials none.
+
+**What is left is between workers.** With the zone frozen, 32 live workers dialled other workers 145 to 243 times a second, against 55 before. Those counts include dials to the frozen workers. A worker in the rig
+settles 20 rides a second, so it is still meeting peers for the first time when the fault comes. One of the target's has met them all.
+
+A standing connection is given up with its node's probes, after 2 s of silence. So a store that is starved for that long falls back to handshakes.
 
 **A wrong first draft.** A session whose own dial failed tried again every few seconds. But an idle session may be on a stream to a node that has since handed its group over, and each worker then dialled that node for ever.
 Only counting the dials of real processes showed it. Such a session now hangs up, and searches at its next call.
 
 ## The other dials of a failover
 
-These are from reading the code.
+These are from reading the code, unless they have a count.
 
 | Who | When | Verdict |
 |---|---|---|
 | A recovery | It opens sessions to the dead tenure's journal group, and retires it at each record group | They are streams now |
 | Gateways | Every worker and every gateway already has a connection for claims to each node | None is opened |
-| Store nodes | A pre-vote, a vote, appends and a few checks, for each group and follower | Tens in all, whatever the number of workers. Left as they are. |
+| Store nodes | A pre-vote, a vote, appends and a few checks, for each group and follower | Six nodes dialled each other about 40 times a second, and 100 while one was dead. That does not grow with the workers, so it is left. |
 | The archive | A keeper reads the store through its worker's client | Nothing of its own |
 | Workers to each other | A worker dials another when it first has something to say | Not changed. See the figures. |
 | A node that returns | Each worker dials it for probes, testimony, claims and streams | Four handshakes for each worker, before the node leads anything |

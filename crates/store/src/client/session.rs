@@ -20,6 +20,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
 use leaseflow_protocol::Value;
 use leaseflow_protocol::store::{JournalRequest, RecordRequest, Request, Unavailable};
@@ -29,9 +30,9 @@ use tokio::time::{Instant, Interval, MissedTickBehavior, sleep};
 use super::search::{CALL_TIMEOUT, Leader, QUIET_MAX, Search};
 use crate::codec::{MESSAGE_BYTES_MAX, decode, encode};
 use crate::command::{Answer, Command, Outcome};
-use crate::consensus::request_bytes;
+use crate::consensus::{Leadership, request_bytes};
 use crate::net::directory::Directory;
-use crate::net::timeouts::Transfer;
+use crate::net::timeouts::{Pace, Transfer};
 use crate::net::{self, Connection, Priority, Response, Writer};
 use crate::shape::{Group, NodeIndex};
 
@@ -188,8 +189,7 @@ impl Driver {
         let (mut heard_at, mut advanced_at) = (Instant::now(), Instant::now());
         let mut finishing_since: Option<Instant> = None;
         let mut successor = pin!(self.search.clone().follow(self.group, leader.leadership));
-        let leave_stream = || self.search.clone().dial_at_leisure(self.group, leader.leadership);
-        let (mut dialing, mut dialed) = (is_stream.then(|| Box::pin(leave_stream())), None);
+        let (mut dialing, mut dialed) = (self.leave_stream(is_stream, leader.leadership), None);
         loop {
             let owed = self.waiting.len();
             // New calls wait for this, so that none is sent twice or overtakes another. If the dial
@@ -221,9 +221,7 @@ impl Driver {
                     advanced_at = heard_at;
                 }
                 _ = self.ticks.tick(), if owed > 0 => {
-                    if heard_at.elapsed() >= self.transfer.patience(pace.patience(CALL_TIMEOUT))
-                        || advanced_at.elapsed() >= self.transfer.patience(BUSY_MAX)
-                    {
+                    if self.has_waited_enough(&pace, heard_at, advanced_at) {
                         return None;
                     }
                     is_suspect = self.directory.detector.suspects(node);
@@ -248,6 +246,19 @@ impl Driver {
                 _ = &mut sending => return None,
             }
         }
+    }
+
+    fn leave_stream(
+        &self,
+        is_stream: bool,
+        leader: Leadership,
+    ) -> Option<BoxFuture<'static, Option<Leader>>> {
+        is_stream.then(|| self.search.clone().dial_at_leisure(self.group, leader).boxed())
+    }
+
+    fn has_waited_enough(&self, pace: &Pace, heard_at: Instant, advanced_at: Instant) -> bool {
+        heard_at.elapsed() >= self.transfer.patience(pace.patience(CALL_TIMEOUT))
+            || advanced_at.elapsed() >= self.transfer.patience(BUSY_MAX)
     }
 
     fn record_progress(&mut self, node: NodeIndex, arriving_bytes: usize) {
