@@ -64,3 +64,9 @@ These are from reading the code, unless they have a count.
 Answering logged claims from the cache changed the simulation's timing, and `no_group_that_has_lost_a_write_answers_while_the_second_old_disk_is_away` failed: a group that lacked a committed entry seemed to answer.
 In a later build, 2 seeds of 149 failed. In both, a follower had been sent the entry, and had it on its disk within 10 ms of the moment at which the test looked. So nothing was lost, and the group was right to go on.
 The test now looks for the committed entry itself, just before the old leader starts again.
+
+## What is left
+
+- `no_leader_is_replaced_while_every_machine_is_starved` fails at its last assertion, that no two nodes suspect the same one. It has no client, so it opens no stream. We have not run it without these changes.
+- Clippy has not finished on the final code, and the tests of real processes last ran before the first draft was mended.
+- Time it on an idle machine, and give the promise a row in the list.
