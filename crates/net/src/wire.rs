@@ -148,6 +148,11 @@ impl<R: AsyncRead + Unpin> Reader<R> {
         self.source
     }
 
+    /// All that follows the last message, for another protocol to read.
+    pub fn into_rest(self) -> impl AsyncRead + Unpin {
+        AsyncReadExt::chain(io::Cursor::new(self.buffer.to_vec()), self.source)
+    }
+
     /// The next message, if it has already arrived.
     pub fn buffered<T: DeserializeOwned>(&mut self) -> io::Result<Option<T>> {
         self.buffered_within(self.frame_bytes_max)

@@ -18,9 +18,10 @@ use std::sync::{Arc, OnceLock, RwLock, RwLockReadGuard};
 use std::time::Duration;
 
 use futures::future::{OptionFuture, join_all};
-use futures::{FutureExt, Stream, StreamExt};
+use futures::{FutureExt, Stream, StreamExt, stream};
 use leaseflow_protocol::version::Program;
 use tokio::runtime::Handle;
+use tokio::sync::mpsc::{self, Sender};
 use tokio::task::JoinSet;
 use tokio::time::{interval, sleep};
 use tokio_util::task::AbortOnDropHandle;
@@ -29,7 +30,7 @@ use crate::client::Router;
 use crate::config::NodeConfig;
 use crate::control::healing::controller::control;
 use crate::control::placement::PlacementMap;
-use crate::net::{Connection, Introduction, Purpose, Service, Testimony};
+use crate::net::{Connection, Introduction, Purpose, Service, Testimony, standing};
 use crate::raft::context::Context;
 use crate::raft::leader_in_touch;
 use crate::raft::log::Log;
@@ -236,12 +237,14 @@ impl Host {
     /// Serves `callers` until any replica fails. Raft's own tasks end only with the runtime.
     pub async fn run(
         self: Arc<Self>,
-        mut callers: impl Stream<Item = Connection> + Unpin,
+        callers: impl Stream<Item = Connection> + Unpin,
     ) -> io::Error {
         if let Err(duplicate) = self.context.check_former_address().await {
             return duplicate;
         }
         let (mut replicas, mut connections) = (JoinSet::new(), JoinSet::new());
+        let (streams, mut opened) = mpsc::channel(CONNECTIONS_MAX);
+        let mut callers = stream::select(callers, stream::poll_fn(|cx| opened.poll_recv(cx)));
         let mut unrun: Vec<_> = self.slots().values().cloned().collect();
         let mut checks = interval(MEMBERSHIP_CHECK_INTERVAL);
         let context = self.context.clone();
@@ -276,7 +279,7 @@ impl Host {
                 _ = checks.tick() => unrun = self.add_slots(),
                 Some(mut caller) = callers.next(), if connections.len() < CONNECTIONS_MAX => {
                     caller.is_in_reserve = connections.len() >= CLIENT_CONNECTIONS_MAX;
-                    connections.spawn(self.clone().serve(caller));
+                    connections.spawn(self.clone().serve(caller, streams.clone()));
                 }
             }
         }
@@ -308,7 +311,11 @@ impl Host {
         }
     }
 
-    async fn serve(self: Arc<Self>, mut caller: Connection) -> io::Result<()> {
+    async fn serve(
+        self: Arc<Self>,
+        mut caller: Connection,
+        streams: Sender<Connection>,
+    ) -> io::Result<()> {
         let directory = &self.context.directory;
         let is_current = |named| named == directory.placement().incarnation;
         let creation = || directory.placement().creation.id();
@@ -318,14 +325,20 @@ impl Host {
         tokio::select! {
             biased;
             Some(()) = superseded => Err(io::Error::other("the store is a new incarnation")),
-            served = self.clone().serve_for(purpose, caller) => served,
+            served = self.clone().serve_for(purpose, caller, streams) => served,
         }
+    }
+
+    fn next_claim_runtime(&self) -> &Handle {
+        let runtimes = &self.context.claim_runtimes;
+        &runtimes[self.claim_connections.fetch_add(1, Ordering::Relaxed) % runtimes.len()]
     }
 
     async fn serve_for(
         self: Arc<Self>,
         purpose: Purpose,
         mut caller: Connection,
+        streams: Sender<Connection>,
     ) -> io::Result<()> {
         let identity = self.context.identity;
         match purpose {
@@ -363,13 +376,13 @@ impl Host {
                 caller.send(&()).await
             }
             Purpose::Claims => {
-                let (number, runtimes) = (
-                    self.claim_connections.fetch_add(1, Ordering::Relaxed),
-                    &self.context.claim_runtimes,
-                );
-                let (runtime, host) = (&runtimes[number % runtimes.len()], self.clone());
+                let (runtime, host) = (self.next_claim_runtime(), self.clone());
                 let serving = async move { claims::serve(&host, caller.moved_here()?).await };
                 AbortOnDropHandle::new(runtime.spawn(serving)).await?
+            }
+            Purpose::Streams => {
+                let serving = async move { standing::serve(caller.moved_here()?, streams).await };
+                AbortOnDropHandle::new(self.next_claim_runtime().spawn(serving)).await?
             }
             Purpose::Replica(group, service) => {
                 let missing = || io::Error::other(format!("this node has no replica of {group}"));

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use leaseflow_net::streams::Opener;
 use leaseflow_protocol::store::Incarnation;
 use leaseflow_protocol::version::{ClusterVersion, Versions};
 use openraft::async_runtime::{WatchReceiver, WatchSender};
@@ -48,6 +49,7 @@ pub struct Directory {
     witnessed: Arc<Mutex<Testimony>>,
     placement: watch::Sender<Arc<PlacementMap>>,
     paces: Arc<Mutex<BTreeMap<NodeIndex, Arc<Pace>>>>,
+    pub(super) standing: Arc<Mutex<BTreeMap<NodeIndex, Opener>>>,
 }
 
 impl Directory {
@@ -72,6 +74,7 @@ impl Directory {
             versions,
             placement,
             paces,
+            standing: Arc::default(),
         }
     }
 
@@ -83,7 +86,7 @@ impl Directory {
     /// A worker's, for the latest incarnation that this one knows of.
     pub(crate) fn bound(&self) -> Self {
         let bound_to = Some(self.placement().incarnation);
-        Self { bound_to, witnessed: Arc::default(), ..self.clone() }
+        Self { bound_to, witnessed: Arc::default(), standing: Arc::default(), ..self.clone() }
     }
 
     /// One that looks for `node` at `address`, and is of no use for any other.
@@ -186,16 +189,35 @@ impl Directory {
     }
 
     pub(crate) async fn dial(&self, index: NodeIndex, purpose: Purpose) -> io::Result<Connection> {
+        self.dial_over(self.open_stream(index, purpose), index, purpose).await
+    }
+
+    /// With no `stream`, this opens a connection.
+    pub(crate) async fn dial_over(
+        &self,
+        stream: Option<Connection>,
+        index: NodeIndex,
+        purpose: Purpose,
+    ) -> io::Result<Connection> {
         let address = self.address(index);
         let address = address.ok_or_else(|| io::Error::other(format!("no store node {index}")))?;
         let identity = Identity { cluster: self.cluster, shape: self.shape, index };
         let creation = self.placement().creation.id();
         let to = Callee { identity, incarnation: self.bound_to, creation };
         let pace = self.pace(index);
-        let dialing =
-            Connection::dial(self.network.as_ref(), &address, self.spoken(), Some(to), purpose);
+        let is_stream = stream.is_some();
+        let dialing = async {
+            let connection = match stream {
+                Some(stream) => stream,
+                None => self.network.connect(&address).await?,
+            };
+            connection.greet(self.spoken(), Some(to), purpose).await
+        };
         let dialed = pace.time(pace.patience(DIAL_TIMEOUT), dialing).await;
         if dialed.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::TimedOut) {
+            if is_stream {
+                self.forget_standing(index);
+            }
             let (route, versions) = ((self.network.clone(), address.clone()), self.spoken());
             pace.scout(move || {
                 let (network, address) = route.clone();
