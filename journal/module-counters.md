@@ -20,12 +20,15 @@ A name or a value comes from a counter if every run would repeat it, though a ru
 |---|---|
 | Compare final effects, and not calls | A memo skips a read. `sides.reverse()` writes in another order. |
 | Only a replacement counts | A flag skips a write. A buffer adds one. A registry throws the second time. |
+| Lists are matched by their items, and the rest are paired only between the same kept items, if they are as many and of one shape | A memo emits `rate_used` on a miss, before `paid`. Comparing by index took that for a replacement, and aborted every payment. |
+| It must be a number, or move again in a third run | `stats:misses` turns into `stats:hits`, and stays so. The heap's address space has room for three calls for this. |
 | It must repeat under 20 other seeds, with the same replacement | A pool of random bytes, and `uuid`'s `v7`. One other seed would take a coin for a counter. |
 | It must repeat once the run's writes are in the keys | `tx.get(key) ?? EMPTY`, a map of loaded wallets, and ids from a block that a key hands out. |
 | Those writes are also tried one at a time | The same, behind `if (tx.get("paid")) abort()`. To excuse a run that then aborts would miss most real counters. |
-| The earlier run may be of a neighbouring request | None: this finds `known.set(order, known.size + 1)`, which gives one request the same number twice. |
+| A name with another word before its count is no excuse | None: `declined:ORDER`, written once the wallet is short, was taken for the next `receipt:1`, and hid the counter. `AAB-1` still excuses `AAA-1`. |
+| The earlier run may be of a neighbouring request | None: this finds `known.set(order, known.size + 1)`, which gives one request the same number twice. If a schema refuses that neighbour, as `z.enum` does `USA` for `USD`, its first 16 texts and numbers are changed one at a time. |
 
-The tables in `tests/runtime/counters` have 88 counters and 58 sound programs, and `repeats.rs` has 23 more counters in other effects and files. All are judged rightly. The sound programs must give the same ending and keys as with the check off, under 100 seeds.
+An independent check of the first version found the lists' false alarm, and the two misses in the last rows. The tables in `tests/runtime/counters` have 88 counters and 74 sound programs, and `repeats.rs` has 30 more counters in other effects and files. All are judged rightly. The sound programs must give the same ending and keys as with the check off, under 100 seeds.
 
 ## Knowing that a module changed
 
@@ -51,11 +54,14 @@ No run with zod, `uuid`, `nanoid` or `bignumber.js` was aborted, in 1,000 each. 
 
 ## The plain counter is still refused at deploy
 
-With rehearsals alone, `++last` would deploy, and then abort real payments for good. So `compile/counters.rs` refuses what one file shows for certain: the result of `++` on a top-level variable, on a field of an instance that the top level keeps, or in a closure that it keeps. It follows no flow, since it need not be complete, and it refuses none of the 58 sound programs. A counter that is only used as the module loads, from a named function, is refused wrongly, and needs `allowAtLoad`.
+With rehearsals alone, `++last` would deploy, and then abort real payments for good. So `compile/counters.rs` refuses what one file shows for certain: the result of `++` on a top-level variable, on a field of an instance that the top level keeps, or in a closure that it keeps. At first any use of that result was refused, and so were a logger's line number, an LRU's tick and a guard on depth. Now the result must reach a write of `tx` or the run's result, through texts, literals, variables and returns alone. It need not be complete, and it refuses none of the sound programs. A counter that is only used as the module loads, from a named function, is refused wrongly, and needs `allowAtLoad`.
 
 ## What gives way
 
 - Any other counter shows at its first run, in a test or in `dev`, and no longer at deploy. If it reaches production, those runs abort with no effects, and their ids keep that outcome.
 - A count that is meant to start again, as in `line:${++line}`, makes the very effects of a mistake. It is aborted until it moves into `run` or is allowed. Code from before cluster version 26 is never checked.
-- Not found: a counter that shows only in a third run, one that only makes a later run abort or skip a write, one on a branch that is chosen at random, and one that is only added to a key's own value.
+- Not found: a counter that shows only in a third run, one that only makes a later run abort or skip a write, one on a branch that is chosen at random, and one that is only added to a key's own value. They are a known issue, with a test that is expected to fail.
+- A word that changes once and then stays, such as `first` to `later`, passes for a cache's miss.
+- A cache whose misses are written as a number, such as `reads: 1`, makes the effects of a count, and is aborted.
+- A run that changes its module, and whose neighbour is refused, makes up to 34 more rehearsals.
 - A trace is learned from a run in which the module's change made no difference. Other values on the same path are checked only once in 1,024 runs.

@@ -1,13 +1,13 @@
 //! Refusing a plain counter at deploy, before any payment has to be aborted for it.
 //!
-//! This knows only what one of the project's files shows for certain: a function uses the result of
-//! `++`, `--` or `+= 1` on a place that outlives it, and no function sets that place. Every other
-//! counter is found by what it does, as it runs: see `sandbox/counters`.
+//! This knows only what one of the project's files shows for certain: the result of `++`, `--` or
+//! `+= 1` on a place that outlives its function goes into an effect, and no function sets that
+//! place. Every other counter is found by what it does, as it runs: see `sandbox/counters`.
 
 use std::collections::HashSet;
 
 use oxc::ast::AstKind;
-use oxc::ast::ast::{Expression, Program, SimpleAssignmentTarget};
+use oxc::ast::ast::{BinaryOperator, Expression, Program, SimpleAssignmentTarget};
 use oxc::ast_visit::Visit;
 use oxc::semantic::{Scoping, SymbolId};
 use oxc::span::{GetSpan, Span};
@@ -16,6 +16,9 @@ use super::allowances::allowed;
 use super::order::Place;
 use super::unit::Unit;
 use crate::bundle::owner_of;
+
+/// The calls whose arguments are a run's effects.
+const WRITES: [&str; 5] = ["tx.put", "tx.add", "tx.delete", "tx.emit", "tx.schedule"];
 
 /// The offset of the first in a program that has been transformed.
 pub(super) fn first_in<'a>(program: &Program<'a>, scoping: &Scoping) -> Option<u32> {
@@ -30,11 +33,21 @@ pub(super) fn first_in<'a>(program: &Program<'a>, scoping: &Scoping) -> Option<u
         steps: Vec::new(),
         set: HashSet::new(),
         kept: HashSet::new(),
+        flows: Vec::new(),
     };
     finder.visit_program(program);
-    let Finder { steps, set, kept, .. } = finder;
-    let counts =
-        |it: &&Step| !set.contains(it.place) && it.maker.is_none_or(|it| kept.contains(&it));
+    let Finder { steps, set, kept, flows, .. } = finder;
+    let mut effects = HashSet::from([Holder::Effect, Holder::Member("run")]);
+    let mut pending = Vec::from_iter(effects.iter().copied());
+    while let Some(holder) = pending.pop() {
+        let sources = flows.iter().filter(|(_, to)| *to == holder).map(|(from, _)| *from);
+        pending.extend(sources.filter(|it| effects.insert(*it)));
+    }
+    let counts = |it: &&Step| {
+        effects.contains(&it.holder)
+            && !set.contains(it.place)
+            && it.maker.is_none_or(|it| kept.contains(&it))
+    };
     steps.iter().find(counts).map(|it| it.offset)
 }
 
@@ -54,8 +67,19 @@ pub(super) fn refused(units: &[Unit]) -> Option<(Place, String)> {
     })
 }
 
+/// What has a value, or is a function that returns it.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Holder<'a> {
+    Effect,
+    Variable(SymbolId),
+    /// A method, of any object.
+    Member(&'a str),
+}
+
 struct Step<'a> {
     offset: u32,
+    /// Of its result.
+    holder: Holder<'a>,
     /// As it is spelled.
     place: &'a str,
     /// The class or function that makes the place, which lasts only if the top level keeps one.
@@ -71,6 +95,8 @@ struct Finder<'a, 's> {
     set: HashSet<&'a str>,
     /// The classes and functions whose results the top level keeps.
     kept: HashSet<SymbolId>,
+    /// The second gets what the first has.
+    flows: Vec<(Holder<'a>, Holder<'a>)>,
 }
 
 fn is_function(node: &AstKind<'_>) -> bool {
@@ -145,19 +171,54 @@ impl<'a> Finder<'a, '_> {
         self.scoping.symbol_scope_id(symbol) == self.scoping.root_scope_id()
     }
 
-    fn note_step(&mut self, target: &SimpleAssignmentTarget<'a>) {
-        let is_dropped = matches!(
-            self.ancestors.last(),
-            Some(
-                AstKind::ExpressionStatement(_)
-                    | AstKind::ForStatement(_)
-                    | AstKind::SequenceExpression(_)
-            )
-        );
-        if !is_dropped && let Some(maker) = self.maker(target) {
-            let span = target.span();
-            self.steps.push(Step { offset: span.start, place: self.text(span), maker });
+    /// Where the value of the node that is being entered goes, whole or as part of a text or an object.
+    fn holder(&self, mut span: Span) -> Option<Holder<'a>> {
+        let (mut is_returned, mut is_result) = (false, false);
+        for node in self.ancestors.iter().rev() {
+            match node {
+                _ if is_returned && !is_function(node) => continue,
+                AstKind::ReturnStatement(_) => is_returned = true,
+                AstKind::Function(it) if is_returned && it.is_declaration() => {
+                    return Some(Holder::Variable(it.id.as_ref()?.symbol_id()));
+                }
+                AstKind::Function(_) | AstKind::ArrowFunctionExpression(_) => {
+                    (is_returned, is_result) = (false, true);
+                }
+                AstKind::VariableDeclarator(it) => {
+                    return Some(Holder::Variable(it.id.get_binding_identifier()?.symbol_id()));
+                }
+                AstKind::MethodDefinition(it) => {
+                    return Some(Holder::Member(self.text(it.key.span())));
+                }
+                AstKind::ObjectProperty(it) if is_result => {
+                    return Some(Holder::Member(self.text(it.key.span())));
+                }
+                AstKind::CallExpression(it) if it.callee.span() != span => {
+                    return WRITES.contains(&self.text(it.callee.span())).then_some(Holder::Effect);
+                }
+                AstKind::BinaryExpression(it) if it.operator == BinaryOperator::Addition => {}
+                AstKind::CallExpression(_)
+                | AstKind::ParenthesizedExpression(_)
+                | AstKind::TemplateLiteral(_)
+                | AstKind::ObjectProperty(_)
+                | AstKind::ObjectExpression(_)
+                | AstKind::ArrayExpression(_) => {}
+                _ => return None,
+            }
+            span = node.span();
         }
+        None
+    }
+
+    fn note_step(&mut self, step: Span, target: &SimpleAssignmentTarget<'a>) {
+        if let (Some(holder), Some(maker)) = (self.holder(step), self.maker(target)) {
+            let span = target.span();
+            self.steps.push(Step { offset: span.start, holder, place: self.text(span), maker });
+        }
+    }
+
+    fn note_use(&mut self, span: Span, of: Option<Holder<'a>>) {
+        self.flows.extend(of.zip(self.holder(span)));
     }
 
     /// `callee` is called, or constructed.
@@ -178,14 +239,24 @@ impl<'a> Finder<'a, '_> {
 impl<'a> Visit<'a> for Finder<'a, '_> {
     fn enter_node(&mut self, node: AstKind<'a>) {
         match node {
-            AstKind::UpdateExpression(it) => self.note_step(&it.argument),
+            AstKind::UpdateExpression(it) => self.note_step(it.span, &it.argument),
             AstKind::AssignmentExpression(it)
                 if it.operator.is_arithmetic() && it.right.is_number_value(1.0) =>
             {
-                it.left.as_simple_assignment_target().inspect(|it| self.note_step(it));
+                it.left
+                    .as_simple_assignment_target()
+                    .inspect(|place| self.note_step(it.span, place));
             }
             AstKind::AssignmentExpression(it) if self.is_in_a_run() => {
                 self.set.insert(self.text(it.left.span()));
+            }
+            AstKind::IdentifierReference(it) => {
+                let symbol =
+                    it.reference_id.get().and_then(|it| self.scoping.get_reference(it).symbol_id());
+                self.note_use(it.span, symbol.map(Holder::Variable));
+            }
+            AstKind::StaticMemberExpression(it) => {
+                self.note_use(it.span, Some(Holder::Member(self.text(it.property.span))));
             }
             AstKind::NewExpression(it) => self.note_call(&it.callee),
             AstKind::CallExpression(it) => self.note_call(&it.callee),

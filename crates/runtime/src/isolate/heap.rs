@@ -25,7 +25,7 @@ const SCRATCH_KEPT_BYTES: usize = 4 << 20;
 /// Room for a call's input. The densest 1 MiB of JSON, nested arrays, grows about 70 times.
 const INPUT_BYTES_MAX: usize = 96 << 20;
 /// Between two rollbacks.
-pub(super) const CALLS_MAX: usize = 2;
+pub(super) const CALLS_MAX: usize = 3;
 const WORD_BYTES: usize = size_of::<u64>();
 
 pub(super) struct Heap {

@@ -71,7 +71,7 @@ impl Isolate {
     }
 
     /// Runs the guest until it returns, halts or passes a limit. A rollback must follow, though
-    /// a guest that has returned may first be called once more.
+    /// a guest that has returned may first be called twice more.
     pub(crate) fn call(&mut self, cpu_ms: u32, guest: impl FnOnce()) -> Option<Limit> {
         signals::shield_for_good();
         self.calls_since_rollback += 1;

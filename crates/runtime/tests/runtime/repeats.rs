@@ -1,10 +1,12 @@
 //! A run whose effects come from a counter in its module is aborted, and no other.
 
+use std::path::Path;
+
 use leaseflow_protocol::Value;
 use leaseflow_protocol::request::Outcome;
 use leaseflow_protocol::workflow::{Deadline, Ending, Invocation, Runner, Schedule, Scheduled};
 use leaseflow_protocol::workflow::{SortedCall, Stop, Transaction};
-use leaseflow_runtime::{Limits, Sandbox, Tracing};
+use leaseflow_runtime::{Limits, Sandbox, Tracing, compile};
 
 use crate::support::*;
 
@@ -66,6 +68,7 @@ fn load_unseen(source: &str) -> Sandbox {
 fn a_plain_counter_fails_the_deploy() {
     for (top_level, id) in [
         ("let last = 0", "++last"),
+        ("let last = 0; function next() { const id = 'r' + ++last; return id }", "next()"),
         ("let last = 0; const next = () => last++", "next()"),
         ("let last = 0; function next() { return last += 1 }", "next()"),
         ("const state = { n: 0 }", "state.n++"),
@@ -149,6 +152,10 @@ fn a_counter_is_found_in_any_effect_and_beside_anything() {
         "if (tx.get('paid')) abort('paid'); tx.put('paid', 1); tx.put(`receipt:${++n}`, a)",
         "if (tx.get('paid')) return 'again'; tx.put('paid', 1); tx.put(`receipt:${++n}`, a)",
         "if (tx.take('stock', 5) < 5) abort('no_funds'); tx.put(`receipt:${++n}`, a)",
+        "if (!n) tx.emit('ledger', { type: 'warmed' }); tx.emit('ledger', { type: 'paid', id: ++n })",
+        "if (tx.take('stock', 5) < 5) return tx.put(`declined:o-${a}`, a); tx.put(`receipt:${++n}`, a)",
+        "if (tx.get('t1:paid')) return tx.add('t1:stats:repeats', 1); tx.put('t1:paid', 1); tx.put(`t1:receipt:${++n}`, a)",
+        "n++; tx.put(`${tx.take('stock', 5) < 5 ? 'declined' : 'receipt'}:${n}`, a)",
         "if (tx.get(`receipt:${++n}`)) abort('taken'); tx.put(`receipt:${n}`, a)",
     ] {
         let ending = shop(&mut load_unseen(&format!("let n = 0; {}", main_with(body))), "7", 0);
@@ -161,6 +168,8 @@ fn a_counter_that_remembers_each_requests_number_is_found() {
     for body in [
         "if (!known.has(a.order)) known.set(a.order, known.size + 1); return known.get(a.order)",
         "if (known.has(a.order)) abort('again'); known.set(a.order, 1); tx.put(`r:${++n}`, a)",
+        "if (a.wallet !== 'w') throw new TypeError('not in the enum'); tx.put(`r:${known[a.order] ??= ++n}`, a)",
+        "tx.put(`seat:${known[a.order] ??= 'ABC'[n++]}`, a)",
         "if (!tx.get(a.wallet)) abort('unknown'); tx.put(`r:${known[a.order] ??= ++n}`, a)",
     ] {
         let mut sandbox =
@@ -170,6 +179,35 @@ fn a_counter_that_remembers_each_requests_number_is_found() {
             assert!(is_counter(&ending, "app"), "{body}: {ending:?}");
         }
     }
+}
+
+#[test]
+fn a_schema_that_refuses_the_nearest_request_hides_no_counter() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/runtime/counters/enum.ts");
+    let mut sandbox = Sandbox::load(&compile(Path::new(path)).unwrap(), Limits::default()).unwrap();
+    let ending = shop(&mut sandbox, r#"{"currency":"USD","order":"o-1"}"#, 0);
+    assert!(is_counter(&ending, "enum.ts"), "{ending:?}");
+}
+
+/// Fails as a known issue only if every one of these runs commits.
+fn assert_any_is_found(bodies: &[&str]) {
+    let is_found = |body: &&str| {
+        let ending = shop(&mut load_unseen(&format!("let n = 0; {}", main_with(body))), "7", 0);
+        !matches!(ending, Ending::Finished(Outcome::Committed { .. }))
+    };
+    assert!(bodies.iter().any(is_found), "known issue");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_counter_that_the_rehearsals_cannot_show_is_found() {
+    assert_any_is_found(&[
+        "tx.put(`batch:${Math.floor(n++ / 2)}`, a)",
+        "if (++n > 1) abort('limit'); tx.put('paid', a)",
+        "if (++n === 1) tx.put('bonus', a)",
+        "tx.put('stock', tx.get('stock') + ++n)",
+        "if (Math.random() < 0.5) tx.put(`heads:${++n}`, a); else tx.put(`tails:${++n}`, a)",
+    ]);
 }
 
 #[test]

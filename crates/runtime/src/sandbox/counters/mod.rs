@@ -10,7 +10,8 @@
 //! 1. The run has another in its place if it starts from the module as an earlier run left it,
 //!    though that run had the same. The earlier run is of this request, or else of a neighbour.
 //! 2. That is so whatever the random numbers. A pool of random bytes is no counter.
-//! 3. It stays the same once the run's writes are in the keys. A copy of a key is no counter.
+//! 3. It is a number, or a third run has yet another. A miss that turns into a hit is no counter.
+//! 4. It stays the same once the run's writes are in the keys. A copy of a key is no counter.
 //!
 //! So every run would repeat it, where its author expected the next. `journal/module-counters.md`
 //! has the designs that lost.
@@ -24,7 +25,7 @@ use leaseflow_protocol::Value;
 use leaseflow_protocol::request::Outcome;
 use leaseflow_protocol::workflow::{Ending, Invocation};
 
-use self::effects::{Comparison, Effects, Replaced};
+use self::effects::{Comparison, Effects, Replaced, differs_in_digits, is_of_another_kind};
 pub(super) use self::log::Log;
 use self::neighbour::Neighbour;
 use self::stage::Stage;
@@ -56,12 +57,19 @@ pub(super) fn find(
     let mut rehearsals = Rehearsals { guest, workflow, invocation, before, real, deadline_ms };
 
     // The run itself is the first of this pair.
-    let suspects = rehearsals.next(rehearsals.before.clone(), None, 0).unwrap_or_default().replaced;
-    let found = rehearsals.confirm(suspects, None, &after, has_drawn).or_else(|| {
+    let own = rehearsals.next(rehearsals.before.clone(), None, 0).unwrap_or_default().replaced;
+    let found = rehearsals.confirm(own.clone(), None, &after, has_drawn).or_else(|| {
         // A module that remembers each request's number gives the same request the same one.
-        let neighbour = Neighbour::of(invocation.arguments, id)?;
-        let suspects = rehearsals.pair(Some(&neighbour), 0)?;
-        rehearsals.confirm(suspects, Some(&neighbour), &after, has_drawn)
+        for neighbour in Neighbour::all_of(invocation.arguments, id) {
+            let Some(mut suspects) = rehearsals.pair(Some(&neighbour), 0) else { continue };
+            // What the request does to itself too has just been cleared.
+            suspects.retain(|place, it| own.get(place) != Some(it));
+            let found = rehearsals.confirm(suspects, Some(&neighbour), &after, has_drawn);
+            if found.is_some() || neighbour.differs_in_all {
+                return found;
+            }
+        }
+        None
     });
     let (place, [first, second]) = found?;
     Some(format!(
@@ -88,7 +96,7 @@ impl Rehearsals<'_> {
         self.deadline_ms.saturating_sub(thread_cpu_ms())
     }
 
-    /// The first suspect that neither random numbers nor keys account for.
+    /// The first suspect that neither random numbers, nor a cache's hits, nor keys account for.
     fn confirm(
         &mut self,
         mut suspects: Replaced,
@@ -104,6 +112,11 @@ impl Rehearsals<'_> {
             let again = self.pair(earlier, seed)?;
             suspects.retain(|place, change| again.get(place) == Some(change));
         }
+        if earlier.is_none() && !suspects.values().all(differs_in_digits) {
+            self.pair(earlier, 0)?;
+            let third = self.next(self.before.clone(), None, 0).unwrap_or_default().replaced;
+            suspects.retain(|place, it| differs_in_digits(it) || third.get(place) != Some(it));
+        }
         if suspects.is_empty() {
             return None;
         }
@@ -111,7 +124,10 @@ impl Rehearsals<'_> {
         for (round, stage) in self.before.clone().with_writes_of(after).enumerate() {
             self.guest.isolate.roll_back();
             match self.next(stage, None, 0) {
-                Some(later) => suspects.retain(|place, _| !later.replaced.contains_key(place)),
+                Some(later) => suspects.retain(|place, change| {
+                    let moved = later.replaced.get(place);
+                    moved.is_none_or(|[_, to]| is_of_another_kind(place, change, to))
+                }),
                 None if round == 0 && self.left_ms() == 0 => return None,
                 None => {}
             }
@@ -143,7 +159,7 @@ impl Rehearsals<'_> {
         let cpu_ms = Some(self.left_ms() as u32).filter(|it| *it > 0)?;
         let seed = self.invocation.seed.wrapping_add(seed_offset);
         let mut invocation = Invocation { seed, ..self.invocation };
-        if let Some(Neighbour { arguments, id }) = neighbour {
+        if let Some(Neighbour { arguments, id, .. }) = neighbour {
             invocation.arguments = arguments;
             stage.serve_neighbour(id.clone());
         }
