@@ -66,7 +66,7 @@ program did worse. The runs that did least also ran the fewest transfers where t
 
 | Idea | Result |
 |---|---|
-| The network's thread sends the answers | 0.1 µs, in the tables above. It moves work to the busier thread, so it was not kept. |
+| The network's thread sends the answers | 0.1 µs, in the tables above. It moves work to the busier thread, so it was not kept. It is `352dba7e`, in the history. |
 | Making a cell in place, with `extend` | 100 instructions more than `push` |
 | A table for a job in place of four | Not built. Moving a job in and out of them is about 500 instructions. |
 | Write-backs dealt out by the network's thread | Not built. It is about 950 instructions, and that thread has no room for them. |

@@ -33,3 +33,16 @@ caches costs about 150 µs, whatever it then does. By the code, a hundred of tho
 
 **Not built:** a slower tick while nothing waits. A renewal leaves only at a tick, so one of 50 ms would stretch its interval from 200 ms to 250, close to the 300 by which a zone counts as heard. The engine must first give its shell each real deadline.
 That would cost the target nothing and gain it nothing, since a busy worker is awake anyway, but it would give this rig perhaps five cores.
+
+## With zones, room and standing connections
+
+One run of each, with [silent zones](silent-zones.md), [admission by room](room.md), [slow nodes](slow-nodes.md) and standing connections together, and the archive on.
+
+| Scenario | p99 of each second, in ms | Unanswered, of 144,000 |
+|---|---|---|
+| Frozen zone, on a quiet host | 81 to 173 before. Then 2,195 and 852, and 35 to 60 without the zone: normal after 1.6 s. **From its return, nothing was answered.** | 51,471 |
+| Killed zone | 196 to 643 before, and it never recovered | 70,681 |
+| Killed leader, for 12 s | 145 to 852, and over 500 before the kill | 0 |
+| Frozen zone, with no archive, on a host that withheld 147 s | It never recovered. The first tenure expired after 3.2 s, and 16 leaders were replaced as slow. | 107,473 |
+
+No live worker was fenced in the three runs with a lost zone. Six workers at 200,000 a second, for 10 s, were no slower than `bb3b0a76`: a p99 of 12.2 and 12.5 ms against 12.9 and 11.4, for 77 and 79 µs a settle in workers and store against 82 and 80.
