@@ -51,3 +51,6 @@ the meta group, which is busy while 300 workers join. That node then holds the o
 
 So a crowd's margin is 40 ms for each millisecond of its call interval. That is what an interval of 1 ms always had, and it is 120 ms among 300 workers, where it was 500. **It has not been run on 300 workers**, and it does not catch the frozen node there.
 Next, answer probes on a thread of their own, and try 8 ms again. `a_crowds_node_that_is_30_ms_late_is_suspected` is expected to fail until then.
+
+**The floor for jitter is twice the median link's worst round trip.** At once that, one probe in 20 was late by chance, and probation then kept a link lagging. An unrelated change of timing made two nodes
+suspect the same one in the script of a starved store, which is enough to replace a leader.

@@ -95,7 +95,9 @@ impl State {
     /// Ends a round of probes, in a store of so many `nodes`.
     pub(super) fn judge(&mut self, nodes: usize) {
         let Some(median) = self.median(Link::delay) else { return };
-        let jitter = self.median(|link| link.round_trips.into_iter().max().unwrap_or_default());
+        let worst = self.median(|link| link.round_trips.into_iter().max().unwrap_or_default());
+        // By chance alone, one probe in 20 is slower than the worst of the last 20.
+        let jitter = worst.map(|it| 2 * it);
         let interval_ms = self.call_interval_ms() as u32;
         let (is_small, stall) = (nodes < NODES_PER_PLACE, 2 * median + STALL_MARGIN);
         let wide = stall.min(2 * median + WIDE_MARGIN.max(WIDE_MARGIN_MEDIANS * median));
