@@ -448,3 +448,4 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [A split amid a fork mixes the two histories](r3-split-amid-a-fork.md). **Open.**
 - [A leader truncated committed entries of a forked log, before the fork was found](r3-forked-log-is-truncated.md)
 - [What these fixes cost](r3-what-the-fixes-cost.md)
+- [A query was refused, though another copy paid under its id](r3-query-refused-though-its-id-paid.md)

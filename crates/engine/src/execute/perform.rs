@@ -236,7 +236,13 @@ fn perform_query(
     }
     let mut query = submission.clone();
     query.drop_id();
-    perform_undecided(&query, None, (tenure, view), counters, transaction, runner)
+    Ok(match perform_undecided(&query, None, (tenure, view), counters, transaction, runner)? {
+        // Its name may be a workflow's by now, so another copy may yet commit under this id.
+        Answer::Refused(it) if it.code == Code::Unavailable => {
+            submission.not_run(it.code, &it.message)
+        }
+        answer => answer,
+    })
 }
 
 /// Stores the decision under the id, if there is one.

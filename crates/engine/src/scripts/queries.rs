@@ -27,11 +27,15 @@ fn a_query_cannot_write_and_stores_no_id() {
 fn a_query_that_has_become_a_workflow_does_not_run() {
     let mut world = World::new();
     world.lacks_code = true;
-    let ticket = world.submit(A, "add_query", &["x"], Some("id"));
+    let [with_id, without] = [Some("id"), None].map(|id| world.submit(A, "add_query", &["x"], id));
     world.settle();
     assert!(
-        matches!(world.answer(ticket), Some(Answer::Refused(it)) if it.code == Code::Unavailable)
+        matches!(world.answer(with_id), Some(Answer::Unknown(it)) if it.code == Code::Unavailable)
     );
+    assert!(
+        matches!(world.answer(without), Some(Answer::Refused(it)) if it.code == Code::Unavailable)
+    );
+    assert_eq!(world.stored("x"), 0);
 }
 
 #[test]
