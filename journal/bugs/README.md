@@ -445,7 +445,7 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [The dashboard paid twice, and showed one token's data to the next](r3-15-dashboard-pays-twice.md)
 - [The store's commands lost more than their operator was told](r3-10-commands-lose-more-than-they-say.md).
 - [A group started empty once every placement map was lost](r3-lost-map-starts-a-group-empty.md)
-- [A split amid a fork mixes the two histories](r3-split-amid-a-fork.md). **Open.**
+- [A split amid a fork mixes the two histories](r3-split-amid-a-fork.md)
 - [A leader truncated committed entries of a forked log, before the fork was found](r3-forked-log-is-truncated.md)
 - [What these fixes cost](r3-what-the-fixes-cost.md)
 - [A query was refused, though another copy paid under its id](r3-query-refused-though-its-id-paid.md)

@@ -24,7 +24,7 @@ Each part was turned off by itself, and its test then failed. They are in `simul
 Nothing new is stored or sent. The runbook no longer asks that the markers be kept, and its test on real processes deletes them.
 
 **Cost.** About 70 lines. A node that first hears of a new node and a new group in one message waits for that group's other members, as it did before there were notes.
-And [a child that was filled from the other history](r3-split-amid-a-fork.md) is recalled like any other.
+And [a child that was filled from the other history](r3-split-amid-a-fork.md) was recalled like any other, until splits were made to wait.
 
 ## What else was considered
 

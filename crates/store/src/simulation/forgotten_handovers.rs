@@ -1,6 +1,6 @@
 //! Scripts in which a parent or its child goes back to before their handover was complete.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use futures::future::join_all;
@@ -21,7 +21,8 @@ use crate::control::placement::Founding;
 use crate::membership::Nodes;
 use crate::shape::{Group, NodeIndex, Shape};
 use crate::status::Phase;
-use crate::{Client, GroupCounts};
+use crate::storage::Disk;
+use crate::{Client, GroupCounts, Progress};
 
 const PARENT: Group = Group::Records(Shard(0));
 const CHILD: Group = Group::Records(Shard(1));
@@ -258,7 +259,17 @@ fn a_child_that_goes_on_from_a_replica_that_was_only_behind_is_filled_again() {
 fn a_child_is_filled_again_though_it_has_a_sibling_and_a_child_of_its_own() {
     let mut world = fill_a_child_but_for_one_replica();
     hand_over(&mut world, PARENT, Group::Records(Shard(2)), [0, 1, 2].into());
-    hand_over(&mut world, CHILD, Group::Records(Shard(3)), [0, 1, 2].into());
+    // The last release did not wait for the replica that is cut off, so its data may be like this.
+    let grandchild = Group::Records(Shard(3));
+    play(&mut world, async move |client| {
+        client.status().await;
+        client
+            .show_after(CHILD, SplitStep::CreateChild(grandchild, [0, 1, 2].into()))
+            .await
+            .unwrap();
+        while client.hand_down(CHILD, grandchild, std::future::ready).await.is_err() {}
+    });
+    hand_over(&mut world, CHILD, grandchild, [0, 1, 2].into());
     go_on_from_that_replica(&mut world);
     assert_eq!(succeed(&mut world, 4), KEYS);
 }
@@ -352,33 +363,113 @@ fn an_operator_is_warned_of_lost_keys_before_giving_up_on_any_node() {
     }
 }
 
-/// A spread has called the roll, and node 0 is lost before the split begins. Its child is then filled
-/// from the other history, and its parent cedes half of its keys to that.
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_history_that_forked_amid_a_split_can_be_kept_whole() {
+/// With no claim, so that no new leader awaits a tenure.
+fn write_keys() -> Request {
     let record = Record { value: Some("old".into()), token: FencingToken(9), ..Record::default() };
     let images = keys().map(|key| AfterImage { key, record: record.clone() }).collect();
-    let write = Request::Records(Shard(0), RecordRequest::WriteBack(images));
-    let mut world = forget(settled_without_healing(1 << 20, 1), [write], 300);
+    Request::Records(Shard(0), RecordRequest::WriteBack(images))
+}
+
+/// Node 0 is down with the only copy of every key, and the others have begun a split, as they would
+/// if a spread had called the roll just before. The split has had ample time to end.
+fn fork_amid_a_split(joiners: NodeIndex, child_nodes: [NodeIndex; 3]) -> World {
+    let mut world = forget(settled_without_healing(1 << 20, joiners), [write_keys()], 300);
     world.nodes[0].may_stop_a_replica.set(true);
     [1, 2].into_iter().for_each(|node| world.start(node));
     world.run_for(5000);
-    world.add_client(async |client| {
-        while client.take(PARENT, SplitStep::CreateChild(CHILD, [0, 1, 2].into())).await.is_err() {}
+    play(&mut world, async move |client| {
+        let step = SplitStep::CreateChild(CHILD, child_nodes.into());
+        while client.take(PARENT, step.clone()).await.is_err() {}
     });
-    world.run_for(8000);
-    hand_over(&mut world, PARENT, CHILD, [0, 1, 2].into());
+    world.run_for(20_000);
+    world
+}
+
+fn bring_back_node_0(world: &mut World) {
     world.start(0);
     world.run_until("stopped a replica", |world| has_stopped(world, 0));
     world.run_for(5000);
+}
 
-    world.kill(&[0, 1, 2, 3]);
-    for node in &world.nodes[1..] {
-        let mut disk = node.disk.state();
+/// As the runbook has it.
+fn keep_node_0(world: &mut World, emptied: &[usize]) {
+    let all = Vec::from_iter(0..world.nodes.len());
+    world.kill(&all);
+    for node in emptied {
+        let mut disk = world.nodes[*node].disk.state();
         (disk.durable, disk.marks) = Default::default();
     }
-    (0..4).for_each(|node| world.start(node));
-    go_on_without(&mut world, 1);
-    assert_eq!(succeed(&mut world, 2), KEYS, "known issue");
+    all.into_iter().for_each(|node| world.start(node));
+    go_on_without(world, 1);
+}
+
+#[test]
+fn a_history_that_forked_amid_a_split_can_be_kept_whole() {
+    let mut world = fork_amid_a_split(1, [0, 1, 2]);
+    bring_back_node_0(&mut world);
+    keep_node_0(&mut world, &[1, 2, 3]);
+    assert_eq!(succeed(&mut world, 2), KEYS);
+}
+
+#[test]
+fn a_history_that_forked_amid_a_split_can_be_kept_though_the_child_is_on_other_nodes() {
+    let mut world = fork_amid_a_split(3, [3, 4, 5]);
+    bring_back_node_0(&mut world);
+    keep_node_0(&mut world, &[1, 2]);
+    assert_eq!(succeed(&mut world, 2), KEYS);
+}
+
+/// A node with a stopped replica erases nothing, so it would keep what it had copied of the child.
+#[test]
+fn a_split_waits_for_a_stopped_node_that_has_left_the_parent_but_not_the_child() {
+    let mut world = fork_amid_a_split(1, [0, 1, 2]);
+    bring_back_node_0(&mut world);
+    super::operators::play(&mut world, async |client| {
+        let (desired, _) = client.set_desired(&[3], &[0], &mut drop).await.unwrap();
+        client.with_membership(&desired, PARENT, &[1, 2, 3].into(), &mut drop).await.unwrap();
+    });
+    world.run_for(20_000);
+    let has_node_0 =
+        |group| world.nodes[1].disk.placement().membership(SHAPE, group).gives_a_vote(0);
+    assert_eq!([PARENT, CHILD].map(has_node_0), [false, true]);
+    play(&mut world, async |client| {
+        let key_range = client.show_after(PARENT, SplitStep::Show).await.unwrap();
+        assert_eq!(key_range.released(SHAPE).count(), 0);
+    });
+    super::moves::rearrange(&mut world, &[3], &[0]);
+    hand_over(&mut world, PARENT, CHILD, [0, 1, 2].into());
+    super::operators::play(&mut world, async |client| {
+        let refusal = client.rearrange(&[0], &[], |_| panic!("it began")).await.unwrap_err();
+        assert!(refusal.0.contains("choose a history first"), "{refusal}");
+    });
+}
+
+#[test]
+fn a_split_that_waits_for_a_node_serves_every_key_and_ends_once_it_is_back_or_replaced() {
+    for (lost, is_replaced) in [(0, false), (0, true), (2, false), (2, true)] {
+        let mut world = settled_without_healing(1 << 10, 1);
+        play(&mut world, async |client| drop(insist(&client, write_keys()).await));
+        let said = Rc::new(RefCell::new(String::new()));
+        let saying = said.clone();
+        world.add_informed_client(async move |client| {
+            let report = |progress: Progress| *saying.borrow_mut() = progress.to_string();
+            client.spread(GroupCounts { journals: 1, records: 2 }, report).await.unwrap();
+        });
+        world.run_until("began a handover", is_amid_a_handover);
+        world.cut_power(&[lost]);
+        let advice = format!("{PARENT}: no report from store node {lost}; start it");
+        world.run_until("named the node", |_| said.borrow().contains(&advice));
+        let assert_whole = async |client: Client| {
+            assert_eq!(scan_all(&client, Space::User).await.len(), KEYS);
+        };
+        play(&mut world, assert_whole);
+        assert!(is_amid_a_handover(&world));
+
+        match is_replaced {
+            true => super::moves::rearrange(&mut world, &[3], &[lost as NodeIndex]),
+            false => world.start(lost),
+        }
+        hand_over(&mut world, PARENT, CHILD, [0, 1, 2].into());
+        play(&mut world, assert_whole);
+    }
 }

@@ -54,6 +54,13 @@ pub(crate) struct Holdings {
     pub last: Vec<Fingerprint>,
 }
 
+impl Holdings {
+    /// Whether the replica has no more than its founding entry, which every history shares.
+    pub(crate) fn is_of_no_history(&self) -> bool {
+        self.committed.is_empty() && self.last.iter().all(|entry| entry.id.index == 0)
+    }
+}
+
 /// How a history stands to a replica's [`Holdings`].
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Verdict {

@@ -109,8 +109,15 @@ impl Client {
         report: &mut impl FnMut(Progress),
     ) -> Result<(DesiredPlacement, Roll), Unavailable> {
         let wanted = || self.wanted(added, removed);
-        let check = |roll: &Roll| match added.iter().find_map(|node| roll.down.get(node)) {
-            Some(refusal) => Err(refusal.clone()),
+        // Such a node would copy a child of the other history, to which its own parent could cede keys.
+        let stopped = |roll: &Roll, node: &NodeIndex| {
+            let why = format!("store node {node} has a replica that has stopped");
+            let advice = "choose a history first, as `leaseflow status` says";
+            roll.stopped.contains(node).then(|| Unavailable(format!("{why}; {advice}")))
+        };
+        let refusal = |roll: &Roll, node| roll.down.get(node).cloned().or(stopped(roll, node));
+        let check = |roll: &Roll| match added.iter().find_map(|node| refusal(roll, node)) {
+            Some(refusal) => Err(refusal),
             None => roll.moves(self.placement()).map(drop),
         };
         self.directory.survey().await;
@@ -204,7 +211,7 @@ impl Client {
     }
 
     /// Returns once the group's leader says that it has these voters, and no other replica.
-    async fn with_membership(
+    pub(crate) async fn with_membership(
         &self,
         desired: &DesiredPlacement,
         group: Group,

@@ -86,7 +86,7 @@ impl Replica {
     }
 
     /// Whenever it leads, takes up any handover that is unfinished.
-    pub(crate) async fn raise_children(&self) -> io::Result<Infallible> {
+    pub(crate) async fn raise_children(&self, raft: &Raft) -> io::Result<Infallible> {
         let mut key_range = self.key_range.subscribe();
         loop {
             key_range.wait_until(|range| range.receiver().is_some()).await.ok();
@@ -96,19 +96,20 @@ impl Replica {
                 tokio::select! {
                     biased;
                     () = self.until_deposed() => {}
-                    raised = self.raise(child) => raised?,
+                    raised = self.raise(raft, child) => raised?,
                 }
             }
         }
     }
 
-    async fn raise(&self, child: Child) -> io::Result<()> {
+    async fn raise(&self, raft: &Raft, child: Child) -> io::Result<()> {
         if child.stage == Stage::Founding {
             // Gossip would tell them too, but later.
             self.context.exchange_placements(&child.initial_nodes).await?;
         }
         let client = Client::over(self.context.directory.copy());
-        if let Err(error) = client.hand_down(self.group, child.group).await {
+        let clear = |page| self.clear_page(raft, child.group, page);
+        if let Err(error) = client.hand_down(self.group, child.group, clear).await {
             tracing::debug!(group = %self.group, %error, "a handover will be taken up again");
         }
         Ok(())

@@ -5,6 +5,7 @@
 //! remembered here: each step follows from what the two groups say.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -104,7 +105,7 @@ impl Client {
             if let Some(refusal) = down.into_values().next() {
                 return Err(refusal);
             }
-            // A child there would be filled from the other history, and replace half of that node's.
+            // The parent would wait for that replica, and so would this command.
             if let Some(node) = stopped.first() {
                 return Err(Unavailable(format!(
                     "store node {node} has a replica that has stopped, and a split would mix its \
@@ -137,15 +138,17 @@ impl Client {
         join_all(asking).await.into_iter().flatten().next()
     }
 
-    /// A new group needs a report from each of its replicas. Says which give none.
-    async fn name_silent(&self, child: Group) -> Option<Progress> {
+    /// A split needs a report from each replica of both its groups. Says which of `group` give none.
+    async fn name_silent(&self, group: Group) -> Option<Progress> {
         self.directory.survey().await;
-        let asking = self.directory.membership(child).voters.into_iter().map(async |node| {
-            let purpose = Purpose::Replica(child, Service::Report);
+        let asking = self.directory.membership(group).voters.into_iter().map(async |node| {
+            let purpose = Purpose::Replica(group, Service::Report);
             self.directory.ask::<Report>(node, purpose).await.err().map(|_| format!("node {node}"))
         });
         let names = join_all(asking).await.into_iter().flatten().join(" and ");
-        let why = format!("{child}: no report from store {names}; start it, or check its disk");
+        let why = format!(
+            "{group}: no report from store {names}; start it, check its disk, or replace it"
+        );
         (!names.is_empty()).then_some(Progress::Waiting(why))
     }
 
@@ -219,13 +222,16 @@ impl Client {
             };
             if progress != reported {
                 progress.iter().cloned().for_each(report);
-                reported = progress;
+                (reported, asked_at) = (progress, Instant::now());
             }
-            if let Some(Progress::Spreading(Handover { to, percent: None, .. })) = &reported
+            if let Some(Progress::Spreading(Handover { to, percent, .. })) = &reported
                 && *to == child.to_string()
                 && asked_at.elapsed() > REPORT_TIMEOUT
             {
-                let now = self.name_silent(child).await;
+                let mut now = self.name_silent(parent).await;
+                if now.is_none() && percent.is_none() {
+                    now = self.name_silent(child).await;
+                }
                 now.iter().filter(|_| now != awaited).cloned().for_each(report);
                 (awaited, asked_at) = (now, Instant::now());
             }
@@ -233,8 +239,13 @@ impl Client {
         }
     }
 
-    /// Hands `child` all that is its due. Any number of callers may do so at once.
-    pub(crate) async fn hand_down(&self, parent: Group, child: Group) -> Result<(), Unavailable> {
+    /// Hands `child` all that is its due, as `clear` lets each page go. Any number of callers may do so at once.
+    pub(crate) async fn hand_down<F: Future<Output = Range<KeyPlace>>>(
+        &self,
+        parent: Group,
+        child: Group,
+        clear: impl Fn(Range<KeyPlace>) -> F,
+    ) -> Result<(), Unavailable> {
         // Nothing is released until the child has shown that it serves, and has its parent's desired placement.
         let desired = SplitStep::DesiredPlacement(self.directory.placement().desired.clone());
         let mut held = self.show_after(child, desired).await?.places.end;
@@ -251,9 +262,9 @@ impl Client {
                 Some((start, Ok(end))) if start == held => end,
                 _ => measure(held.clone()).await?,
             };
+            let page = clear(held..end).await;
             let released_at = Instant::now();
-            let Outcome::Chunk(chunk) = self.take(parent, SplitStep::Release(held..end)).await?
-            else {
+            let Outcome::Chunk(chunk) = self.take(parent, SplitStep::Release(page)).await? else {
                 return Err(misfit(parent));
             };
             keys += chunk.images.len();

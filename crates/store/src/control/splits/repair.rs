@@ -4,8 +4,9 @@
 //! would take writes, and lose them when it next handed over to a child that is full already. And
 //! the keys of a child that has forgotten one would have no group, for ever.
 //!
-//! Neither state arises in any other way, so this does no harm if it comes late. And only this has a
-//! child filled again, so no worker that knew of later values is ever given those copies.
+//! A child is filled from [one history](super::one_history), so neither state arises in any other way,
+//! and this does no harm if it comes late. And only this has a child filled again, so no worker that
+//! knew of later values is ever given those copies.
 
 use std::time::Duration;
 

@@ -59,7 +59,7 @@ impl Replica {
             self.publish_placement(raft).boxed(),
             self.expose_fork(raft).boxed(),
             self.judge_witnesses(raft).boxed(),
-            self.raise_children().boxed(),
+            self.raise_children(raft).boxed(),
             self.drop_copies(raft).boxed(),
             self.track_sizes().boxed(),
             self.note_when_level(raft).boxed(),

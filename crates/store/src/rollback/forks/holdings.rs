@@ -93,13 +93,26 @@ impl Peers {
         follower: NodeIndex,
         purged: Option<LogId>,
     ) -> io::Result<bool> {
+        Ok(matches!(self.judge(follower, purged).await?, Verdict::Lacks(_)))
+    }
+
+    /// Whether this history is seen to have every entry for which an answer may have rested on `node`.
+    pub(crate) async fn has_all_of(&self, node: NodeIndex) -> io::Result<bool> {
+        Ok(self.judge(node, None).await? == Verdict::HasAll)
+    }
+
+    /// Judges the holdings of `node` as far as `end`, or else as far as this replica has applied.
+    async fn judge(&self, node: NodeIndex, end: Option<LogId>) -> io::Result<Verdict> {
         if !self.has_backlogs() {
-            return Ok(false);
+            return Ok(Verdict::Unknown);
         }
         let purpose = Purpose::Replica(self.group, Service::Holdings);
-        let theirs: Holdings = self.directory.ask(follower, purpose).await?;
-        let (backlogs, _) = self.machine.backlogs().await;
-        Ok(matches!(backlogs.judge(follower, &theirs, purged), Verdict::Lacks(_)))
+        let theirs: Holdings = self.directory.ask(node, purpose).await?;
+        if theirs.is_of_no_history() {
+            return Ok(Verdict::HasAll);
+        }
+        let (backlogs, applied) = self.machine.backlogs().await;
+        Ok(backlogs.judge(node, &theirs, end.or(applied.last_log_id)))
     }
 }
 
