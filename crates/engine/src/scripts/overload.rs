@@ -406,6 +406,11 @@ fn room_that_grows_serves_that_burst_in_time() {
     assert_eq!(drain_slowly(1000, |_| {}), 0);
 }
 
+#[test]
+fn a_burst_that_is_too_much_for_room_that_grows_is_refused_too() {
+    assert!(drain_slowly(30_000, |_| {}) > 0);
+}
+
 /// Gives how many were refused. All the others must be served.
 fn drain_slowly(jobs: usize, adjust: fn(&mut crate::Config)) -> usize {
     let mut world = World::with(|config| {
