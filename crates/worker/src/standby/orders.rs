@@ -224,7 +224,9 @@ async fn check_can_end(
     // Only a primary that still runs has what is beyond a gap with no base.
     let is_behind_a_gap = latest.is_some() && base.is_none();
     if needs_primary || is_behind_a_gap {
-        match takeover::showing(archive, latest.unwrap_or(followed.timeline)).await? {
+        let showing = takeover::showing(archive, latest.unwrap_or(followed.timeline)).await?;
+        // A write that was under way as the archive stopped is no sign of a primary that will answer.
+        match if archive.was_stopped().await? { Showing::Silent } else { showing } {
             Showing::Silent if needs_primary => {
                 let progress = current(source.shell).await;
                 return Err(refusal(takeover::consent_wanted(needed, &progress)));
