@@ -20,6 +20,8 @@ use tokio::time::{Instant, timeout};
 
 const HEADER_BYTES: usize = 4;
 const READ_BYTES: usize = 64 << 10;
+/// Most of a crowd's connections carry only a short message now and then.
+const FIRST_READ_BYTES: usize = 2 << 10;
 /// All that a caller can make a process keep before it has said who it is.
 const GREETING_BYTES_MAX: usize = READ_BYTES;
 /// The least time between two reports of a part. Most frames take less, and so cause none.
@@ -34,6 +36,8 @@ pub struct Reader<R> {
     behind_since: Option<Instant>,
     /// Whether bytes have come since the last look at that.
     has_read: bool,
+    /// Whether [`FIRST_READ_BYTES`] has ever been too little.
+    has_filled_buffer: bool,
 }
 
 impl<R: AsyncRead + Unpin> Reader<R> {
@@ -45,6 +49,7 @@ impl<R: AsyncRead + Unpin> Reader<R> {
             frame_bytes_max,
             behind_since: None,
             has_read: false,
+            has_filled_buffer: false,
         }
     }
 
@@ -113,12 +118,13 @@ impl<R: AsyncRead + Unpin> Reader<R> {
 
     async fn read_up_to(&mut self, bytes_max: usize) -> io::Result<usize> {
         // Memory follows the bytes that arrive, not the length announced.
-        self.buffer.reserve(READ_BYTES);
+        self.buffer.reserve(if self.has_filled_buffer { READ_BYTES } else { FIRST_READ_BYTES });
         let bytes = self.source.read_buf(&mut (&mut self.buffer).limit(bytes_max)).await?;
         if bytes == 0 {
             return Err(io::Error::new(ErrorKind::UnexpectedEof, "the connection was closed"));
         }
         self.has_read = true;
+        self.has_filled_buffer |= self.buffer.len() >= FIRST_READ_BYTES;
         Ok(bytes)
     }
 
@@ -277,6 +283,18 @@ mod tests {
         assert_eq!(reader.next::<String>().await.unwrap(), "first");
         assert_eq!(reader.next::<String>().await.unwrap(), "second");
         assert_eq!(reader.next::<String>().await.unwrap_err().kind(), ErrorKind::UnexpectedEof);
+    }
+
+    #[tokio::test]
+    async fn a_reader_has_a_large_buffer_only_once_much_has_come_at_once() {
+        let (near, far) = tokio::io::duplex(READ_BYTES);
+        let (mut writer, mut reader) = (Writer::new(near), Reader::new(far, READ_BYTES));
+        for (bytes, is_large) in [(10, false), (10, false), (3 * FIRST_READ_BYTES, true)] {
+            writer.push(&"v".repeat(bytes));
+            writer.flush().await.unwrap();
+            assert_eq!(reader.next::<String>().await.unwrap().len(), bytes);
+            assert_eq!(reader.buffer.capacity() > READ_BYTES / 2, is_large);
+        }
     }
 
     #[tokio::test(start_paused = true)]
