@@ -30,6 +30,10 @@ const LINKS_PER_DETOUR: usize = 8;
 const DETOURS_MIN: usize = 16;
 /// A link that has owed an answer for this long may have a detour beyond the budget.
 const DEAD_LINK_MS: u64 = 1000;
+/// Trying a relay may open four connections. So all workers together try 500 new ones a second at most.
+const NEW_RELAY_PAUSE_MS_PER_WORKER: u64 = 2;
+/// A worker may owe so many of those pauses, so that it soon finds its way round a cut.
+const NEW_RELAYS_AT_ONCE_MAX: u64 = 4;
 /// The golden ratio's part of 2^32. Its multiples spread evenly over a list of any length.
 const GOLDEN_STRIDE: u32 = 0x9E37_79B9;
 
@@ -45,6 +49,8 @@ pub(crate) struct Peers {
     probed: Vec<Tenure>,
     /// As of the last tick.
     is_any_quiet: bool,
+    /// When the pauses that it owes for trying new relays will have passed.
+    new_relays_paid_ms: u64,
     forwards_sent: u64,
     /// The highest number that each tenure has put on a forward to us.
     forwards_seen: Map<Tenure, u64>,
@@ -65,6 +71,7 @@ impl Peers {
             on_probation,
             probed,
             is_any_quiet: false,
+            new_relays_paid_ms: 0,
             forwards_sent: 0,
             forwards_seen,
         }
@@ -259,13 +266,16 @@ impl Peers {
 
     /// Another worker at each try. Links often break together, so every other try is of a relay
     /// that is in use. Neighbours in a view often share a machine or a zone, so it strides.
-    fn try_relay(&self, to: Tenure, tries: u32, view: &View, now_ms: u64) -> Option<Tenure> {
+    fn try_relay(&mut self, to: Tenure, tries: u32, view: &View, now_ms: u64) -> Option<Tenure> {
         if !self.may_detour(to, view, now_ms) {
             return None;
         }
         let is_fit = |it: &Tenure| ![self.tenure, to].contains(it) && !self.reach.is_quiet(*it);
         let mut relays: Vec<_> = self.reach.relays().filter(is_fit).collect();
-        if relays.is_empty() || tries.is_multiple_of(2) {
+        let pause_ms = view.members.len() as u64 * NEW_RELAY_PAUSE_MS_PER_WORKER;
+        let may_try_new = self.new_relays_paid_ms < now_ms + NEW_RELAYS_AT_ONCE_MAX * pause_ms;
+        if may_try_new && (relays.is_empty() || tries.is_multiple_of(2)) {
+            self.new_relays_paid_ms = self.new_relays_paid_ms.max(now_ms) + pause_ms;
             relays = view.live().map(|member| member.tenure).filter(is_fit).collect();
         }
         let turn = self.tenure.0.wrapping_add(to.0).wrapping_add(tries);
@@ -355,6 +365,15 @@ mod tests {
             most = most.max(peers.broken_links(&view).len());
         }
         assert_eq!(most, WORKERS as usize / LINKS_PER_DETOUR);
+    }
+
+    #[test]
+    fn a_lost_zone_is_sought_through_few_relays() {
+        let (view, mut peers) = (view(), Peers::new(Tenure(1), false));
+        (101..=200).for_each(|other| peers.send(Tenure(other), Message::Ping(0), &view, 0));
+        (0..6000).step_by(TICK_MS as usize).for_each(|now_ms| peers.tick(&view, 0, now_ms));
+        let tries = peers.drain().filter(|(_, it)| matches!(it, Message::Relayed { .. })).count();
+        assert!((5..=15).contains(&tries), "{tries}");
     }
 
     #[test]

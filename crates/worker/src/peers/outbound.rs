@@ -41,6 +41,9 @@ const REPLY_BYTES_MAX: usize = 4 << 10;
 const NARROW_SEGMENT_BYTES: u32 = 536;
 const REDIAL_PAUSE_FIRST: Duration = Duration::from_millis(5);
 const REDIAL_PAUSE_MAX: Duration = Duration::from_millis(250);
+/// A refusal comes at once, and nearly always from a tenure that is dead for good. With this pause, a
+/// worker redials under 250 times a second, however many have died.
+const REFUSED_PAUSE_PER_WORKER: Duration = Duration::from_millis(4);
 
 /// The engine's way out to other workers.
 pub(crate) struct Peers {
@@ -116,11 +119,13 @@ impl Link {
                 }
                 Err(error) => error,
             };
-            if error.kind() == io::ErrorKind::ConnectionRefused {
-                shell.tell_engine(Input::PeerGone(*tenure));
-            }
             if pause == REDIAL_PAUSE_FIRST {
                 tracing::warn!("cannot reach {tenure} at {address}: {error}");
+            }
+            if error.kind() == io::ErrorKind::ConnectionRefused {
+                shell.tell_engine(Input::PeerGone(*tenure));
+                let workers = shell.standing.borrow().view.members.len() as u32;
+                pause = pause.max(REFUSED_PAUSE_PER_WORKER * workers);
             }
             // By the time that the peer is back, these would only be in the way.
             self.outbox.clear();
