@@ -199,6 +199,11 @@ impl Directory {
         index: NodeIndex,
         purpose: Purpose,
     ) -> io::Result<Connection> {
+        if matches!(purpose, Purpose::Claims | Purpose::Replica(_, Service::Requests(_)))
+            && self.detector.is_left_to_probes(index)
+        {
+            return Err(io::ErrorKind::ConnectionRefused.into());
+        }
         let address = self.address(index);
         let address = address.ok_or_else(|| io::Error::other(format!("no store node {index}")))?;
         let identity = Identity { cluster: self.cluster, shape: self.shape, index };

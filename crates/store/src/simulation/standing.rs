@@ -62,6 +62,18 @@ fn clients_that_find_no_leader_for_seconds_open_no_connection() {
     assert_eq!(dials_of_survivors(), 0);
 }
 
+#[test]
+fn a_node_that_is_down_is_dialled_only_by_probes_and_seldom() {
+    let (mut world, done) = crowded();
+    world.end_process(0);
+    world.run_for(2000);
+    CLIENT_DIALS.take();
+    world.run_for(10_000);
+    let dials = CLIENT_DIALS.take().iter().filter(|address| *address == "store-0").count();
+    assert!((10..=50).contains(&dials), "{dials}");
+    done.iter().for_each(|done| await_more(&mut world, done));
+}
+
 /// A journal takes no append out of turn, so the appends show that the calls stayed in order.
 #[test]
 fn each_session_later_dials_once_for_itself_and_goes_on() {

@@ -9,6 +9,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Detector;
+use crate::shape::NodeIndex;
 
 /// So many clients for each gateway add a millisecond to the call interval. A gateway then gets at
 /// most 16,000 batches of claims a second.
@@ -47,6 +48,11 @@ impl Detector {
     /// Has this node ask for an operator's interval, however many clients it has.
     pub(crate) fn fix_call_interval(&self, interval_ms: Option<u64>) {
         self.lock().fixed_call_interval_ms = interval_ms;
+    }
+
+    /// Whether only probes should dial `node`: it refused the last, and a crowd's dials would add up.
+    pub(crate) fn is_left_to_probes(&self, node: NodeIndex) -> bool {
+        self.call_interval_ms() > 0 && self.lock().links.get(&node).is_some_and(|it| it.is_down)
     }
 
     /// Sleeps for about `period`. In a crowd, the checks of all of a process's links share a wake-up.

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::time::Duration;
 
 use futures::future::{OptionFuture, try_join3};
 use futures::stream::FuturesUnordered;
@@ -9,6 +10,7 @@ use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep};
 
 use super::{Echo, Link, PROBE_INTERVAL, PROBE_TIMEOUT, Probe};
+use crate::leadership::nonce;
 use crate::membership::Nodes;
 use crate::net::directory::Directory;
 use crate::net::{Connection, Purpose, within};
@@ -17,6 +19,8 @@ use crate::shape::NodeIndex;
 /// A crowd's probes add up, so its members skip rounds while a node has not been late.
 const SKIPPED_ROUNDS_MAX: u64 = 3;
 const PROMPT_ROUNDS: u32 = 8;
+/// A crowd redials a node that is down at random within this, so that it meets them one by one on its return.
+const REDIAL_SPREAD_MS: u64 = 1000;
 /// Fills even a jumbo frame.
 const PADDING_BYTES: usize = 9000;
 /// One probe in so many is padded, beginning with a connection's first. One that is lost holds up
@@ -48,7 +52,9 @@ impl Directory {
             } else {
                 self.detector.lock().links.remove(&node);
             }
-            sleep(PROBE_INTERVAL).await;
+            let is_spread = is_client && self.detector.is_left_to_probes(node);
+            let extra_ms = if is_spread { nonce() % REDIAL_SPREAD_MS } else { 0 };
+            sleep(PROBE_INTERVAL + Duration::from_millis(extra_ms)).await;
         }
     }
 
