@@ -19,7 +19,7 @@ use crate::action::{Action, Call, OwnPurpose, Purpose};
 use crate::admission::Quotas;
 use crate::archive::{Salvage, Upload, UploadId, UploadOutcome};
 use crate::commit::Cutoff;
-use crate::config::{Config, TICK_MS};
+use crate::config::{Config, IDLE_TICK_MS_MAX, TICK_MS};
 use crate::coordinator::{Coordinator, TimeRequest};
 use crate::execute::Executed;
 use crate::health::{Outage, TRIAL_MS_MAX};
@@ -402,7 +402,11 @@ impl Engine {
 
     /// When to call [`Engine::poll_actions`] again, if nothing happens before.
     pub fn poll_timeout(&self) -> u64 {
-        let tick_ms = (self.now_ms / TICK_MS + 1) * TICK_MS;
+        // Where calls wait for a beat, timers can wait too. A renewal cannot.
+        let step_ms = IDLE_TICK_MS_MAX.min(TICK_MS * (1 + 2 * self.config.call_interval_ms));
+        let next_ms = |step_ms| (self.now_ms / step_ms + 1) * step_ms;
+        let tick_ms =
+            self.membership.due_ms(&self.config).clamp(next_ms(TICK_MS), next_ms(step_ms));
         self.current.as_ref().and_then(Coordinator::next_beat_ms).unwrap_or(tick_ms).min(tick_ms)
     }
 

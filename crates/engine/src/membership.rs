@@ -141,6 +141,11 @@ impl Membership {
         now_ms >= self.in_touch_ms.end + u64::from(config.profile.lease_timeout_ms)
     }
 
+    /// When the next call is due at the latest.
+    pub(crate) fn due_ms(&self, config: &Config) -> u64 {
+        self.called_ms.map_or(0, |called_ms| called_ms + config.renew_interval_ms())
+    }
+
     /// A tenure that began before an upgrade has no zone. It repeats its beginning, once in a view.
     fn names_its_zone_now(&mut self, tenure: Tenure, config: &Config) -> bool {
         let is_unnamed = |it: &Member| it.profile.zone.is_none() && config.profile.zone.is_some();

@@ -41,6 +41,8 @@ const BUSY_MAX: Duration = Duration::from_secs(15);
 /// A copy that only trickles is given up after this long, if there is a later leader.
 const FINISHING_MAX: Duration = Duration::from_secs(120);
 const TICK: Duration = Duration::from_millis(25);
+/// A renewal is nearly always owed, so hundreds of idle workers would each wake at every tick.
+const CROWDED_TICK: Duration = Duration::from_millis(100);
 /// Bounds every queue in a session. A call beyond it fails at once.
 const QUEUED_BYTES_MAX: usize = 2 * MESSAGE_BYTES_MAX;
 const FLUSH_BYTES: usize = 256 << 10;
@@ -220,7 +222,7 @@ impl Driver {
                     }
                     advanced_at = heard_at;
                 }
-                _ = self.ticks.tick(), if owed > 0 => {
+                () = tick(&mut self.ticks, &self.directory), if owed > 0 => {
                     if self.has_waited_enough(&pace, heard_at, advanced_at) {
                         return None;
                     }
@@ -272,6 +274,13 @@ impl Driver {
     fn expire(&mut self) {
         let now = Instant::now();
         while self.waiting.pop_front_if(|call| call.deadline <= now).is_some() {}
+    }
+}
+
+async fn tick(ticks: &mut Interval, directory: &Directory) {
+    ticks.tick().await;
+    if directory.detector.call_interval_ms() > 0 {
+        ticks.reset_after(CROWDED_TICK);
     }
 }
 
