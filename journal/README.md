@@ -99,6 +99,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [Admitting by room](room.md): a job starts only when every party that it needs has room
 - [The engine in parts](engine-shape.md): a pipelined hot chain, streamed write-backs, and what the thread costs
 - [A crowd on one machine](crowd.md)
+- [Dials that feed a collapse](dial-storms.md)
 - [A silent zone, and its return](silent-zones.md)
 - [Hundreds of workers](hundreds-of-workers.md): an overload that did not end, what a thin worker costs, and where its waits come from
 - [A failover that opens no connection](standing-connections.md): streams on a standing connection, against spare connections

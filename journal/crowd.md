@@ -31,7 +31,7 @@ without it in a run from which the host withheld 213 s of CPU. Under `bench --cr
 **Nearly all of that is the cost of being idle.** At 10 settles a second in all, each of 60 workers still took 30 ms of CPU a second, in 190 wake-ups, against 38 ms at the crowd's full rate. Its profile is flat: a thread that wakes with cold
 caches costs about 150 µs, whatever it then does. By the code, a hundred of those are the engine's tick, and 40 are the tick of the session that holds a renewal open.
 
-**Not built:** a slower tick while nothing waits. A renewal leaves only at a tick, so one of 50 ms would stretch its interval from 200 ms to 250, close to the 300 by which a zone counts as heard. The engine must first give its shell each real deadline.
+**Built since, [in a cruder form](dial-storms.md):** a slower tick while nothing waits. A renewal leaves only at a tick, so one of 50 ms would stretch its interval from 200 ms to 250, close to the 300 by which a zone counts as heard. The engine must first give its shell each real deadline.
 That would cost the target nothing and gain it nothing, since a busy worker is awake anyway, but it would give this rig perhaps five cores.
 
 ## With zones, room and standing connections

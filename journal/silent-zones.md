@@ -64,3 +64,4 @@ it was paused for a lease is not ready until a renewal that it sent afterwards i
 
 In the frozen run above, which lacked that rule, thawed workers learned that they were fenced after 1.4 to 2.9 s, and began new tenures after 3 to 10 s. Killed workers all had tenures 3 s after their start.
 Both returned to a cluster that had already collapsed, so **the return's own cost is still unmeasured**, as is the gain of that rule. Pacing new tenures was not built, for want of a run that shows its need.
+[Later runs](dial-storms.md) measured the return.
