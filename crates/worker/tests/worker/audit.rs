@@ -3,12 +3,12 @@
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use leaseflow_client::{Answer, Client, Code, Credentials, Error, Operation, Scope, TokenSpec};
+use leaseflow_client::{Answer, Code, Credentials, Error, Operation, Scope, TokenSpec};
 use leaseflow_net::access::tokens;
 use leaseflow_net::tls::{Authority, Transport};
 use leaseflow_worker::{Config, Worker};
 
-use crate::fixture::{PATIENCE, TestStore, config, eventually};
+use crate::fixture::{PATIENCE, TestStore, config, connect, eventually};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_call_whose_event_cannot_commit_does_nothing_but_a_revocation_goes_on() {
@@ -21,8 +21,7 @@ async fn a_call_whose_event_cannot_commit_does_nothing_but_a_revocation_goes_on(
     worker.ready().await;
     let operator =
         Credentials { tls_dir: Some(authority.node_dir("worker")), ..Default::default() };
-    let client =
-        Client::connect_with([worker.url()], &operator).await.unwrap().with_timeout(PATIENCE);
+    let client = connect(&[worker.url()], &operator).await.with_timeout(PATIENCE);
     let spec = |name: &str| TokenSpec::new(name, vec![Scope::Read]);
     client.create_token(&spec("stolen")).await.unwrap();
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-use leaseflow_client::{Client, Outcome};
+use leaseflow_client::{Client, Credentials, Outcome};
 use leaseflow_machines::MemoryStore;
 use leaseflow_protocol::store::{
     JournalRequest, Layout, MetaRequest, PendingReply, RecordRequest, Request, Store, Unavailable,
@@ -174,6 +174,19 @@ pub(crate) async fn begin_to_stop(node: Node, store: &TestStore) {
     drop(tokio::time::timeout(Duration::from_millis(300), &mut shutdown).await);
 }
 
+/// A client gives a worker two seconds to answer. A test that starts several workers in one task
+/// can stall for longer, since all tests' threads take turns at this process's address space.
+pub(crate) async fn connect(urls: &[&str], credentials: &Credentials) -> Client {
+    let start = Instant::now();
+    loop {
+        match Client::connect_with(urls, credentials).await {
+            Ok(client) => return client,
+            Err(error) => assert!(start.elapsed() < PATIENCE, "{error}"),
+        }
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
+
 /// A worker, and the ways to talk to it.
 pub(crate) struct Node {
     pub(crate) worker: Worker,
@@ -203,7 +216,7 @@ impl Response {
 impl Node {
     pub(crate) async fn start(config: Config, store: Arc<dyn Store>) -> Self {
         let worker = Worker::start(config, store).await.unwrap();
-        let client = Client::connect([worker.url()]).await.unwrap().with_timeout(PATIENCE);
+        let client = connect(&[worker.url()], &Credentials::default()).await.with_timeout(PATIENCE);
         Self { worker, client, http: reqwest::Client::builder().no_proxy().build().unwrap() }
     }
 

@@ -3,10 +3,10 @@
 use std::pin::pin;
 
 use futures::StreamExt;
-use leaseflow_client::{Client, Outcome};
+use leaseflow_client::Outcome;
 use reqwest::Method;
 
-use crate::fixture::{Node, bundle, cluster, eventually};
+use crate::fixture::{Node, bundle, cluster, connect, eventually};
 
 const SOURCE: &str = r#"
 import { workflow, query, abort } from "leaseflow";
@@ -43,7 +43,7 @@ async fn a_digest_is_good_at_any_worker_and_comes_back_when_the_time_is_over() {
 async fn a_clients_watch_outlasts_its_worker_and_ends_with_an_abort() {
     let (_store, [mut one, mut other]) = cluster().await;
     one.client.deploy(bundle(SOURCE), &Default::default()).await.unwrap();
-    let client = Client::connect([one.worker.url(), other.worker.url()]).await.unwrap();
+    let client = connect(&[one.worker.url(), other.worker.url()], &Default::default()).await;
     let mut results = pin!(client.watch("few", "null"));
     let committed = |result: &str| Some(Ok(Outcome::Committed { result: result.into() }));
     assert_eq!(results.next().await, committed("0"));
