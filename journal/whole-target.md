@@ -73,3 +73,7 @@ Run 8 had other changes to the workers too, and a healthier store, so it does no
 - At 700,000 a second, the busiest worker used 0.8 of a core for 12,500 rides a second, and over half of all requests for leases were redirected. A million was not tried.
 
 Not run: 30 minutes, id expiry, a silent zone, the hot promo and the storms, and restoring the archive.
+
+## The next run
+
+[Where the time goes](where-the-time-goes.md) has it.
