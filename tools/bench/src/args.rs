@@ -149,6 +149,9 @@ pub(crate) struct LoadArgs {
     #[arg(long, value_name = "N/OF", default_value = "1/1", value_parser = parse_part)]
     #[arg(requires_all = ["url", "books", "rate", "seed"], conflicts_with = "runs")]
     pub(crate) part: Share,
+    /// Start the warm-up at this time, so that faults on other machines can be planned [default: when ready]
+    #[arg(long, value_name = "UNIX_MS", requires_all = ["url", "rate"], conflicts_with = "runs")]
+    pub(crate) start_at: Option<u64>,
     /// Threads that send [default: as few as the rate needs]
     #[arg(long)]
     senders: Option<NonZeroUsize>,

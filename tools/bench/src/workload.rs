@@ -8,14 +8,15 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
+use leaseflow_client::unix_ms;
 
 use crate::args::LoadArgs;
 use crate::busy_host::take_half_the_cores;
 use crate::check::{Audit, Books, Page, Referee};
 use crate::job::{Names, Population};
-use crate::load::{Load, Timeline};
+use crate::load::{GivenUp, Load, START_DELAY, Timeline};
 use crate::meter::Reading;
 use crate::system::Subject;
 use crate::testbed::Testbed;
@@ -102,7 +103,22 @@ impl<'a, S: Subject> Workload<'a, S> {
         // The busiest has as many workers with these, so more would only add wake-ups.
         let sender_count = senders_max.div_ceil(senders_max.div_ceil(sender_count));
         let connect = self.testbed.connector(self.names, self.args, sender_count);
-        let load = Load::new(traffic, self.referee.clone(), !self.args.answers_only);
+        let given_up = match self.args.id_window {
+            _ if self.args.answers_only => GivenUp::Dropped,
+            // That leaves most of the window for cancels that have to wait, or be sent again.
+            Some(seconds) => GivenUp::CancelledAfter(Duration::from_secs(seconds.into()) / 4),
+            None => GivenUp::CancelledAtTheEnd,
+        };
+        if let Some(start_ms) = self.args.start_at {
+            let wait_ms = start_ms.checked_sub(unix_ms());
+            let wait_ms =
+                wait_ms.context("the set-up ended after --start-at; pass a later time")?;
+            tokio::time::sleep(Duration::from_millis(wait_ms).saturating_sub(START_DELAY)).await;
+        }
+        let load = Load::new(traffic, self.referee.clone(), given_up);
+        if self.args.part.count > 1 || self.args.start_at.is_some() {
+            eprintln!("the warm-up starts at Unix ms {}", unix_ms_at(load.start, 0));
+        }
         let (timeline, (readings, threads), acted, ()) = tokio::try_join!(
             load.drive(self.args.part, sender_count, self.seed, &mut self.ledger, connect),
             watch(self.testbed, &load),
@@ -156,6 +172,13 @@ async fn watch(testbed: &impl Subject, load: &Load) -> Result<(Vec<Reading>, Thr
 
 pub(crate) async fn sleep_until_second(start: Instant, second: usize) {
     tokio::time::sleep_until((start + Duration::from_secs(second as u64)).into()).await;
+}
+
+/// That second by the wall clock, for an operator who makes a fault on other machines.
+pub(crate) fn unix_ms_at(start: Instant, second: usize) -> u64 {
+    let (at, now) = (start + Duration::from_secs(second as u64), Instant::now());
+    let [ahead, behind] = [at - now, now - at].map(|span| span.as_millis() as u64);
+    unix_ms() + ahead - behind
 }
 
 /// A bar that shows only on a terminal, and is cleared when dropped.

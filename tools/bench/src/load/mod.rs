@@ -28,15 +28,25 @@ use crate::check::{Page, Referee};
 use crate::traffic::{Schedule, Share, Traffic};
 
 /// Time for the senders to start before anything is due.
-const START_DELAY: Duration = Duration::from_millis(200);
+pub(crate) const START_DELAY: Duration = Duration::from_millis(200);
 const NICENESS: i32 = -19;
+
+/// What becomes of an id that its client has given up on. If the books will be read, each id needs
+/// a final outcome, and a cancel gives it one.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum GivenUp {
+    Dropped,
+    /// After an overload that takes long, but it adds nothing to the load that is measured.
+    CancelledAtTheEnd,
+    /// This long after it was due, or at the end if that is sooner, since the system forgets ids.
+    CancelledAfter(Duration),
+}
 
 /// One stretch of load, as all its senders share it.
 pub(crate) struct Load {
     pub(crate) traffic: Arc<Traffic>,
     referee: Arc<Referee>,
-    /// The books will be read, so each id needs a final outcome. After an overload, that takes long.
-    is_audited: bool,
+    given_up: GivenUp,
     /// When the warm-up starts.
     pub(crate) start: Instant,
     /// So far, for showing progress.
@@ -45,15 +55,9 @@ pub(crate) struct Load {
 
 impl Load {
     /// A load that starts in a moment.
-    pub(crate) fn new(traffic: Traffic, referee: Arc<Referee>, is_audited: bool) -> Arc<Self> {
+    pub(crate) fn new(traffic: Traffic, referee: Arc<Referee>, given_up: GivenUp) -> Arc<Self> {
         let start = Instant::now() + START_DELAY;
-        Arc::new(Self {
-            traffic: Arc::new(traffic),
-            referee,
-            is_audited,
-            start,
-            committed: 0.into(),
-        })
+        Arc::new(Self { traffic: Arc::new(traffic), referee, given_up, start, committed: 0.into() })
     }
 
     /// Runs `part` of it on `sender_count` threads, each with its own gateway, and adds their

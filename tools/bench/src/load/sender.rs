@@ -4,13 +4,14 @@
 //! If the books are to be read, every id that it issued has a final outcome on its page when it
 //! returns. Ids that it gave up on are cancelled to get one, but stay infinitely late.
 
+use std::collections::VecDeque;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use futures::FutureExt;
 use futures::future::join;
-use futures::stream::{self, FuturesUnordered, StreamExt};
+use futures::stream::{FuturesUnordered, StreamExt};
 use leaseflow_client::RetryBudget;
 use slab::Slab;
 use tokio::task::unconstrained;
@@ -18,7 +19,7 @@ use tokio::task::unconstrained;
 use super::exchange::Exchange;
 use super::pacer::Pacer;
 use super::timeline::Ending;
-use super::{Attempt, Gateway, Load, Timeline};
+use super::{Attempt, Gateway, GivenUp, Load, Timeline};
 use crate::check::{Bounds, Page};
 use crate::job::{Call, Reply, Request};
 use crate::traffic::{Arrival, Class};
@@ -32,7 +33,7 @@ pub(super) struct Sender<'a> {
     load: &'a Load,
     page: Page,
     timeline: Timeline,
-    given_up: Vec<Sent>,
+    given_up: VecDeque<Sent>,
     /// Since progress was last shown.
     committed: u64,
 }
@@ -49,7 +50,7 @@ impl<'a> Sender<'a> {
     pub(super) fn new(load: &'a Load, page: Page) -> Self {
         let has_event = !load.traffic.plan.event_s.is_empty();
         let timeline = if has_event { Timeline::with_tenths() } else { Timeline::default() };
-        Self { load, page, timeline, given_up: Vec::new(), committed: 0 }
+        Self { load, page, timeline, given_up: VecDeque::new(), committed: 0 }
     }
 
     /// Nearly all requests are only posted. One gets a future if it has a copy, or is sent again.
@@ -61,7 +62,14 @@ impl<'a> Sender<'a> {
         let (load, budget) = (self.load, &RetryBudget::default());
         let (mut waiting, mut has_arrivals) = (FuturesUnordered::new(), true);
         let (mut posted, mut answers) = (Slab::<Sent>::new(), Vec::new());
+        let mut cancels = FuturesUnordered::new();
         loop {
+            let has_ended = !has_arrivals && posted.is_empty() && waiting.is_empty();
+            while cancels.len() < CANCELS_AT_ONCE
+                && let Some(sent) = self.next_to_cancel(has_ended)
+            {
+                cancels.push(cancel(load, gateway, sent));
+            }
             // Answers come first, so that a sender that falls behind only sends late. Under
             // tokio's budget, each few of them would cost a poll of all the others.
             tokio::select! {
@@ -83,6 +91,9 @@ impl<'a> Sender<'a> {
                 }
                 Some((sent, original, copy)) = unconstrained(waiting.next()) => {
                     self.finish(sent, original, copy);
+                }
+                Some((sent, attempt)) = unconstrained(cancels.next()) => {
+                    self.finish_cancel(&sent, attempt)?;
                 }
                 waited = pacer.wait(), if has_arrivals => {
                     has_arrivals = waited?;
@@ -108,7 +119,6 @@ impl<'a> Sender<'a> {
                 else => break,
             }
         }
-        self.cancel_given_up(gateway).await?;
         Ok((self.page, self.timeline))
     }
 
@@ -153,35 +163,32 @@ impl<'a> Sender<'a> {
         self.timeline.record(Ending { class, due, answered, resent: original.resent });
         match answered {
             Some((_, true)) => self.committed += 1,
-            None if sent.call.ticket.is_some() && self.load.is_audited => self.given_up.push(sent),
+            None if sent.call.ticket.is_some() && self.load.given_up != GivenUp::Dropped => {
+                self.given_up.push_back(sent)
+            }
             _ => {}
         }
     }
 
-    async fn cancel_given_up(&mut self, gateway: &impl Gateway) -> Result<()> {
-        let entry_count = self.load.traffic.worker_count;
-        let cancel = |sent: Sent| async move {
-            let attempt_at = async |entry| gateway.cancel(entry, &sent.call).await;
-            let deadline = Instant::now() + CANCEL_PATIENCE;
-            let first = Exchange::new(attempt_at(sent.entry).await);
-            // So few are out at once that they need no common budget.
-            let budget = RetryBudget::default();
-            let last = first.persist(sent.entry, entry_count, deadline, &budget, attempt_at).await;
-            (sent, last.attempt)
+    fn next_to_cancel(&mut self, has_ended: bool) -> Option<Sent> {
+        let due = self.given_up.front()?.due;
+        let is_time = match self.load.given_up {
+            GivenUp::CancelledAfter(delay) => self.load.start.elapsed() >= due + delay,
+            GivenUp::CancelledAtTheEnd | GivenUp::Dropped => false,
         };
-        let given_up = stream::iter(std::mem::take(&mut self.given_up));
-        let mut cancels = given_up.map(cancel).buffer_unordered(CANCELS_AT_ONCE);
-        while let Some((sent, attempt)) = unconstrained(cancels.next()).await {
-            match attempt {
-                Attempt::Decided { reply: Reply::Cancelled, .. } => {}
-                Attempt::Decided { reply, .. } => self.accept(&sent, &reply),
-                Attempt::Wrong(description) => self.object(&sent, &description),
-                Attempt::Busy | Attempt::Lost => bail!(
-                    "{:?} could not even be cancelled within {CANCEL_PATIENCE:?}, so the books \
-                     cannot be checked; see the nodes' logs",
-                    sent.call
-                ),
-            }
+        (has_ended || is_time).then(|| self.given_up.pop_front())?
+    }
+
+    fn finish_cancel(&mut self, sent: &Sent, attempt: Attempt) -> Result<()> {
+        match attempt {
+            Attempt::Decided { reply: Reply::Cancelled, .. } => {}
+            Attempt::Decided { reply, .. } => self.accept(sent, &reply),
+            Attempt::Wrong(description) => self.object(sent, &description),
+            Attempt::Busy | Attempt::Lost => bail!(
+                "{:?} could not even be cancelled within {CANCEL_PATIENCE:?}, so the books \
+                 cannot be checked; see the nodes' logs",
+                sent.call
+            ),
         }
         Ok(())
     }
@@ -197,6 +204,19 @@ impl<'a> Sender<'a> {
         let Sent { call, due, entry, .. } = sent;
         self.page.violations.add(format!("{call:?}, due at {due:.3?} at entry {entry}: {fault}"));
     }
+}
+
+async fn cancel(load: &Load, gateway: &impl Gateway, sent: Sent) -> (Sent, Attempt) {
+    let attempt_at = async |entry| {
+        let entry = load.traffic.avoid_lost(entry, rand::random::<u16>().into());
+        gateway.cancel(entry, &sent.call).await
+    };
+    let (entry_count, deadline) = (load.traffic.worker_count, Instant::now() + CANCEL_PATIENCE);
+    let first = Exchange::new(attempt_at(sent.entry).await);
+    // So few are out at once that they need no common budget.
+    let budget = RetryBudget::default();
+    let last = first.persist(sent.entry, entry_count, deadline, &budget, attempt_at).await;
+    (sent, last.attempt)
 }
 
 enum Way {

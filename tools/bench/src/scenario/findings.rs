@@ -85,7 +85,9 @@ pub(super) fn overload(
 
 /// The longest p99 that counts as normal after an event.
 pub(super) fn normal_p99_ms(Stretch { plan, timeline, .. }: &Stretch) -> f64 {
-    let calm = timeline.summary(&Class::ALL, plan.window(0..plan.event_s.start));
+    // The event catches requests of the second before it, whose waits would then pass for normal.
+    let calm_s = plan.event_s.start.saturating_sub(1).max(1);
+    let calm = timeline.summary(&Class::ALL, plan.window(0..calm_s));
     normal_after(calm.p99_ms)
 }
 

@@ -4,7 +4,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use anyhow::Result;
-use leaseflow_client::unix_ms;
 use leaseflow_cluster::Node;
 use leaseflow_net::fan_out::all_or_first_error;
 
@@ -13,7 +12,7 @@ use super::findings::normal_p99_ms;
 use crate::finding::Finding;
 use crate::finding::Goal::AtMost;
 use crate::traffic::{Class, Plan, Share};
-use crate::workload::{Stretch, Workload, sleep_until_second};
+use crate::workload::{Stretch, Workload, sleep_until_second, unix_ms_at};
 use crate::zones::LOST_ZONE;
 
 /// With fewer, the loss of one leaves no majority.
@@ -59,8 +58,7 @@ pub(super) async fn lose(
             all_or_first_error(killed.into_iter().map(Node::start)).await?;
             cluster.wait_until_ready().await?;
         } else {
-            sleep_until_second(start, 0).await;
-            let [from, to] = [away.start, away.end].map(|second| unix_ms() + 1000 * second as u64);
+            let [from, to] = [away.start, away.end].map(|second| unix_ms_at(start, second));
             eprintln!("take the first zone away at Unix ms {from}, and bring it back at {to}");
             sleep_until_second(start, away.start).await;
             kill_unannounced(&[], &is_known).await?;

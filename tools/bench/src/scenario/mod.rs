@@ -70,8 +70,8 @@ impl Scenario {
             "{self} does not fit in under {EVENTFUL_SECONDS_MIN} s; pass more --seconds"
         );
         ensure!(
-            self != Self::PausedOwner || args.cluster.url.is_none(),
-            "{self} stops a worker's process, so it must start its own cluster; leave out --url"
+            args.load.start_at.is_none() || args.scenarios == [self],
+            "--start-at is the time of one run; give one scenario"
         );
         let ClusterArgs { url, postgres, stores, previous, zones, .. } = &args.cluster;
         ensure!(

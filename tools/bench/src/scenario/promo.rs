@@ -10,10 +10,13 @@ use tokio::time::sleep;
 use crate::finding::Goal::AtMost;
 use crate::finding::{Finding, P99_MS_MAX};
 use crate::job::Kind;
+use crate::testbed::Testbed;
 use crate::traffic::{Class, Plan};
-use crate::workload::{Stretch, Workload, sleep_until_second};
+use crate::workload::{Stretch, Workload, sleep_until_second, unix_ms_at};
 
 pub(super) const PAUSE_S: u32 = 3;
+/// A worker that answers nothing for this long was paused, and for longer than its lease.
+const SILENCE_MIN: Duration = Duration::from_secs(2);
 const HOT_P99_MS_MAX: f64 = 25.0;
 const OUTAGE_S_MAX: f64 = 2.5;
 
@@ -50,17 +53,22 @@ pub(super) async fn paused(
     let (testbed, key) = (workload.testbed, promo_key(workload));
     let pause_at_s = plan.window(plan.event_s.clone()).start;
     let pause = async |start: Instant| {
+        let Ok(cluster) = testbed.cluster() else {
+            return watch_pause(testbed, &key, start, pause_at_s).await;
+        };
         sleep_until_second(start, pause_at_s).await;
-        let holder = testbed.lease(&key).await?.holder;
-        let holder = holder.context("nobody holds the promo; pass a longer --warm-up")?;
-        let node = testbed.cluster()?.node(&holder)?;
+        let holder = holder_of(testbed, &key).await?;
+        let node = cluster.node(&holder)?;
         node.pause()?;
         let paused_at = start.elapsed();
         sleep(Duration::from_secs(PAUSE_S.into())).await;
         node.resume()?;
-        Ok((holder, paused_at))
+        Ok((holder, Some(paused_at)))
     };
     let (mut stretch, (holder, paused_at)) = workload.run_beside(plan, pause).await?;
+    let paused_at = paused_at.with_context(|| {
+        format!("{holder} held the promo, but did not fall silent; pause it at the time printed")
+    })?;
     // Finding the holder may have taken a while.
     let start_s = paused_at.as_secs_f64().round() as u32 - stretch.plan.warm_up_s;
     stretch.plan.event_s = start_s..start_s + PAUSE_S;
@@ -69,6 +77,29 @@ pub(super) async fn paused(
     let name = format!("promo served again, from the pause of {holder}");
     let outage = Finding::new(name, outage_s, "s", AtMost(OUTAGE_S_MAX));
     Ok((stretch, vec![outage, budget_left(workload).await?]))
+}
+
+/// Leaves the pause to the operator. Gives the holder, and when it fell silent, if it did.
+async fn watch_pause(
+    testbed: &Testbed,
+    key: &str,
+    start: Instant,
+    from_s: usize,
+) -> Result<(String, Option<Duration>)> {
+    let to_s = from_s + PAUSE_S as usize;
+    let [from, to] = [from_s, to_s].map(|second| unix_ms_at(start, second));
+    eprintln!("pause the holder of {key} at Unix ms {from}, and resume it at {to}");
+    sleep_until_second(start, from_s.saturating_sub(1)).await;
+    let holder = holder_of(testbed, key).await?;
+    let url = testbed.url_of(&holder).await?;
+    sleep_until_second(start, from_s).await;
+    let deadline = start + Duration::from_secs(to_s as u64);
+    let silent_at = testbed.await_silence(&url, SILENCE_MIN, deadline).await?;
+    Ok((holder, silent_at.map(|at| at - start)))
+}
+
+async fn holder_of(testbed: &Testbed, key: &str) -> Result<String> {
+    testbed.lease(key).await?.holder.context("nobody holds the promo; pass a longer --warm-up")
 }
 
 /// The audit checks that it is not overdrawn, and that the receipts account for it.

@@ -73,6 +73,9 @@ impl Testbed {
                 .await
                 .context("cannot open the accounts")?;
         }
+        if self.part.count > 1 {
+            eprintln!("opened part {} of the accounts", self.part.index + 1);
+        }
         self.meet(names, "loaded").await?;
         self.leave_note(&opened, &()).await
     }

@@ -17,7 +17,7 @@ mod subject;
 use std::env;
 use std::path::{self, Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Error, Result, anyhow, ensure};
 use leaseflow_client::{Client, Credentials, Lease, Pool};
@@ -62,6 +62,7 @@ export const settle = workflow({
 /// For setting up and checking, which are not timed and may be large.
 const ADMIN_TIMEOUT: Duration = Duration::from_secs(120);
 const READY_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const SILENCE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(crate) struct Testbed {
     /// One for each worker, which it prefers to the others.
@@ -218,6 +219,31 @@ impl Testbed {
                 .with_context(|| format!("{url} never came back"))?;
         }
         Ok(())
+    }
+
+    pub(crate) async fn url_of(&self, worker: &str) -> Result<String> {
+        let view = self.clients[0].status().await?.view;
+        let member = view.live().find(|member| member.profile.name == worker);
+        Ok(member.with_context(|| format!("{worker} is not live"))?.profile.url.clone())
+    }
+
+    /// When the first health check was sent that then had no answer for `length`, if before `deadline`.
+    pub(crate) async fn await_silence(
+        &self,
+        url: &str,
+        length: Duration,
+        deadline: Instant,
+    ) -> Result<Option<Instant>> {
+        let http = self.http()?.timeout(length).build()?;
+        while let asked = Instant::now()
+            && asked < deadline
+        {
+            if http.get(format!("{url}/healthz")).send().await.is_err_and(|it| it.is_timeout()) {
+                return Ok(Some(asked));
+            }
+            sleep(SILENCE_POLL_INTERVAL).await;
+        }
+        Ok(None)
     }
 
     /// The store node that leads the most groups.

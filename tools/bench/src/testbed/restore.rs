@@ -52,6 +52,7 @@ impl Testbed {
         if load.parts <= own {
             let sent = self.send_share(&source, names, population, progress).await;
             sent.context("cannot load the old rides; run every part again to go on")?;
+            eprintln!("sent part {} of the old rides", own + 1);
         }
         self.await_parts(&source, own).await?;
         self.take(LoadStep::Advance(source.clone(), own + 1)).await?;

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use crate::job::{Account, Call, DISCOUNT_CENTS, Kind, Population, Receipt, Reply, Request, Ride};
 use crate::job::{Settled, Statement, Ticket, fee_percent};
@@ -12,6 +13,8 @@ pub(super) enum Vice {
     None,
     /// Still honest: some requests and some answers never arrive.
     LosesMessages,
+    /// Honest too, but some answers come only once an id has been cancelled.
+    AwaitsACancel,
     ForgetsIds,
     ChangesReplays,
     OverchargesFees,
@@ -56,8 +59,14 @@ impl Bank {
 
 impl Gateway for Bank {
     async fn send(&self, _entry: usize, call: &Call) -> Attempt {
+        while self.0.lock().unwrap().holds_back(call) {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
         let mut vault = self.0.lock().unwrap();
-        let is_lossy = matches!(vault.vice, Vice::LosesMessages | Vice::CommitsAfterCancel);
+        let is_lossy = matches!(
+            vault.vice,
+            Vice::LosesMessages | Vice::AwaitsACancel | Vice::CommitsAfterCancel
+        );
         let line = call.ticket.filter(|_| is_lossy).map(|ticket| ticket.line % 100);
         match line {
             Some(0) => Attempt::Busy,
@@ -88,6 +97,12 @@ impl Vault {
         for (account, cents) in postings {
             *self.balances.get_mut(&account).unwrap() += cents;
         }
+    }
+
+    fn holds_back(&self, call: &Call) -> bool {
+        self.vice == Vice::AwaitsACancel
+            && call.ticket.is_some_and(|ticket| ticket.line == 50)
+            && !self.outcomes.values().any(|reply| *reply == Reply::Cancelled)
     }
 
     fn decide(&mut self, call: &Call) -> Attempt {

@@ -9,7 +9,7 @@ use self::bank::{Bank, Vault, Vice};
 
 use crate::check::{Audit, Books, Page, Referee};
 use crate::job::{Kind, Population, Ticket};
-use crate::load::{Load, Summary};
+use crate::load::{GivenUp, Load, Summary};
 use crate::traffic::{Class, Plan, Shape, Share, Source, Stream, Traffic};
 
 fn population() -> Population {
@@ -41,7 +41,11 @@ async fn run_on(population: Population, vice: Vice) -> (Vault, Vec<Page>, Summar
         is_loss_known: Default::default(),
     };
     let referee = Arc::new(Referee::new(population.clone()));
-    let load = Load::new(Traffic::new(plan, population.clone(), 4), referee, true);
+    let given_up = match vice {
+        Vice::AwaitsACancel => GivenUp::CancelledAfter(Duration::ZERO),
+        _ => GivenUp::CancelledAtTheEnd,
+    };
+    let load = Load::new(Traffic::new(plan, population.clone(), 4), referee, given_up);
     let (bank, mut ledger) = (Bank::new(&population, vice), Vec::new());
     let (shared, whole) = (bank.clone(), Share { index: 0, count: 1 });
     let timeline = load.drive(whole, 2, 1, &mut ledger, move || Ok(shared.clone())).await.unwrap();
@@ -93,6 +97,14 @@ async fn an_honest_bank_passes_though_messages_are_lost() {
     assert_eq!(summary.due, summary.committed + summary.aborted + summary.unanswered);
     assert!(summary.aborted > 0 && summary.unanswered > 0, "{summary:?}");
     assert_eq!(summary.p99_ms, f64::INFINITY);
+}
+
+#[tokio::test]
+async fn ids_that_would_be_forgotten_are_cancelled_while_the_load_goes_on() {
+    let ended = tokio::time::timeout(Duration::from_secs(120), run(Vice::AwaitsACancel)).await;
+    let (vault, ledger, summary) = ended.expect("no id was cancelled before the load had ended");
+    assert_eq!(audit(&vault, &ledger).violations.examples, [""; 0]);
+    assert!(summary.unanswered > 0, "{summary:?}");
 }
 
 #[tokio::test]
