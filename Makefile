@@ -55,6 +55,8 @@ test-python: program-for-tests $(PYTHON_READY)
 	cd sdk/python && $(PYTHON) -m pytest -p no:cacheprovider
 	cd tools/fixtures && $(PYTHON) -m ruff format --check --no-cache && $(PYTHON) -m ruff check --no-cache
 	cd tools/fixtures && $(PYTHON) -m mypy --strict --cache-dir $(CURDIR)/target/mypy .
+	cd tools/machines && $(PYTHON) -m ruff format --check --no-cache && $(PYTHON) -m ruff check --no-cache
+	cd tools/machines && $(PYTHON) -m mypy --strict --cache-dir $(CURDIR)/target/mypy .
 	cd tools/promise-check && $(PYTHON) -m ruff format --check --no-cache && $(PYTHON) -m ruff check --no-cache
 	cd tools/promise-check && $(PYTHON) -m pytest -p no:cacheprovider
 

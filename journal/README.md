@@ -27,6 +27,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [A dense city stays whole](dense-values.md)
 - [The hottest worker](hottest-worker.md): what limits it on many machines
 - [The whole target](whole-target.md): 300 workers and 2 billion keys in three zones
+- [Where the time goes](where-the-time-goes.md) in that target, phase by phase
 - [Learned routes](learned-routes.md): skipping the hop
 - [Three zones](zones.md): measuring them, and committing near
 - [Early releases](early-releases.md): a handoff that waits for one commit
