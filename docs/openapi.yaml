@@ -538,6 +538,20 @@ paths:
           content: { application/json: { schema: { type: "null" } } }
         default: { $ref: "#/components/responses/NoOutcome" }
 
+  /v1/restore/parts:
+    post:
+      operationId: restorePart
+      x-scope: admin
+      summary: Check or load one part of an archive. It is for `leaseflow restore`, and may change.
+      requestBody:
+        required: true
+        content: { application/json: { schema: {} } }
+      responses:
+        "200":
+          description: It is done.
+          content: { application/octet-stream: { schema: {} } }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
   /v1/archive:
     parameters:
       - $ref: "#/components/parameters/Timeout"

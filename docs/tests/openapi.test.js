@@ -151,6 +151,7 @@ test("answers fit their descriptions", async () => {
   await expect(200, "GET /v1/backup");
   await expect(200, "POST /v1/restore", { body: '"abandon"' });
   await expect(400, "POST /v1/restore/batches", { body: "not a batch" });
+  await expect(400, "POST /v1/restore/parts", { body: "{}" });
   await expect(200, "GET /v1/standby");
   await expect(400, "PUT /v1/standby", { body: '{"url": "nowhere"}' });
   await expect(400, "POST /v1/standby/promote");

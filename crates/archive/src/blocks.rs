@@ -41,7 +41,7 @@ pub(crate) struct Block {
     pub(crate) tenure: Tenure,
     pub(crate) unpacked_bytes: usize,
     path: Arc<Path>,
-    range: Range<u64>,
+    pub(crate) range: Range<u64>,
     hash: u64,
     kept: Option<Bytes>,
 }

@@ -199,7 +199,7 @@ impl Archive {
         self.read(name.path(timeline), |_| Some(())).await
     }
 
-    async fn read<T: Send + 'static>(
+    pub(crate) async fn read<T: Send + 'static>(
         &self,
         path: Path,
         read: impl FnOnce(&[u8]) -> Option<T> + Send + 'static,

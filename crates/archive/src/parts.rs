@@ -4,10 +4,11 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use futures::{Stream, StreamExt, TryStreamExt, stream};
-use leaseflow_protocol::archive::Cut;
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt, stream};
 use leaseflow_protocol::feed::{Transaction, Write};
 use leaseflow_protocol::load::LoadWrites;
+use leaseflow_protocol::load_parts::{Origin, PartName};
 use leaseflow_protocol::time::{Tick, Timeline};
 use leaseflow_protocol::{Key, Space, Value, Version};
 
@@ -26,30 +27,41 @@ const BATCH_BYTES: usize = 512 << 10;
 type Blocks = Vec<(Block, ())>;
 
 impl Archive {
-    /// One page of the base after a cut. Once this is polled, it goes on by itself.
-    pub async fn part_of_page(
-        &self,
-        timeline: Timeline,
-        after: Tick,
-        number: u64,
-    ) -> Result<Part, Error> {
-        let (archive, name) = (self.clone(), Name::Page(after, number));
-        let take = |part: &mut Part, (key, value)| part.take((key, Some(value)));
-        aside(async move { archive.fold(timeline, name, Part::new(1, []), take).await }).await?
+    /// Fails unless each of a part's objects is there, and whole. It gives their size in bytes.
+    pub async fn check_part(&self, origin: &Origin, part: PartName) -> Result<usize, Error> {
+        match part {
+            PartName::Page(number) => {
+                let path = Name::Page(origin.after, number).path(origin.timeline);
+                self.read(path, |blocks| Some(blocks.len())).await
+            }
+            PartName::Cut(tick, tenures) => {
+                let blocks = self.blocks((origin.timeline, tick), tenures, 0, |_| Some(())).await?;
+                Ok(blocks.iter().map(|(it, ())| (it.range.end - it.range.start) as usize).sum())
+            }
+        }
     }
 
-    /// The same, for one of the cuts that follow that base. It comes in one piece or more, which
-    /// share no key. The first is at hand, and each of the others is made when it is asked for.
-    pub async fn parts_of_cut(
+    /// One part of the base that is `after` a cut, or of the log that follows. It comes in one piece
+    /// or more, which share no key. Once this is polled, the first is made by itself. Each of the
+    /// others is made when it is asked for.
+    pub async fn pieces(
         &self,
         timeline: Timeline,
         after: Tick,
-        (tick, cut): (Tick, Cut),
-    ) -> Result<impl Stream<Item = Result<Part, Error>> + Unpin + use<>, Error> {
-        let (archive, version) = (self.clone(), (1 + tick.0 - after.0) as u32);
+        part: PartName,
+    ) -> Result<BoxStream<'static, Result<Part, Error>>, Error> {
+        let (archive, version) = (self.clone(), part.version(after));
+        let (tick, tenures) = match part {
+            PartName::Cut(tick, tenures) => (tick, tenures),
+            PartName::Page(number) => {
+                let (name, empty) = (Name::Page(after, number), Part::new(version, []));
+                let take = |part: &mut Part, (key, value)| part.take((key, Some(value)));
+                let page = aside(async move { archive.fold(timeline, name, empty, take).await });
+                return Ok(stream::iter([Ok(page.await??)]).boxed());
+            }
+        };
         let read = async move {
-            let blocks =
-                archive.blocks((timeline, tick), cut.tenures, KEPT_BYTES_MAX, |_| Some(()));
+            let blocks = archive.blocks((timeline, tick), tenures, KEPT_BYTES_MAX, |_| Some(()));
             let pieces = grouped(blocks.await?, PIECE_BYTES);
             let last_writes = Arc::new(archive.last_writes(&pieces).await?);
             let make = move |(number, blocks)| {
@@ -63,7 +75,7 @@ impl Archive {
             };
             let mut parts = stream::iter(pieces).enumerate().then(make).boxed();
             let first = parts.next().await.unwrap_or_else(|| Ok(Part::new(version, [])));
-            Ok(stream::iter([first]).chain(parts))
+            Ok(stream::iter([first]).chain(parts).boxed())
         };
         aside(read).await?
     }
@@ -249,8 +261,8 @@ mod tests {
             let segment = Vec::from_iter((0..400).map(transaction));
             archive.put(timeline, Name::Segment(tick, tenure), segment).await.unwrap();
         }
-        let cut = Cut { tenures: tenures.into(), ..Cut::default() };
-        let parts = archive.parts_of_cut(timeline, Tick(0), (tick, cut)).await.unwrap();
+        let cut = PartName::Cut(tick, tenures.into());
+        let parts = archive.pieces(timeline, Tick(0), cut).await.unwrap();
         let parts: Vec<Part> = parts.try_collect().await.unwrap();
         assert!(parts.iter().map(|part| part.is_continued).eq([false, true, true, true]));
         for Part { batches, queued, .. } in parts {

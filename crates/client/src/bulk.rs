@@ -5,11 +5,13 @@
 
 use bytes::Bytes;
 use leaseflow_protocol::load::{Load, LoadStep, Stepped};
+use leaseflow_protocol::load_parts::{PartOrder, PartReport};
 use leaseflow_protocol::request::import_batches;
 use reqwest::Method;
 
+use crate::admin::unreadable;
 use crate::client::decided;
-use crate::{Answer, Client, Code, Error, Operation, Outcome, Problem, Value, new_id};
+use crate::{Answer, Client, Code, Error, Operation, Outcome, Problem, Value, body, new_id};
 
 impl Client {
     /// Writes names and JSON values in order, in as few batches as the limits
@@ -49,6 +51,15 @@ impl Client {
     /// Loads an encoded [batch](leaseflow_protocol::load::LoadBatch). It may be repeated.
     pub async fn load_batch(&self, batch: Bytes) -> Result<(), Error> {
         self.call(Method::POST, "/v1/restore/batches", batch).await
+    }
+
+    /// Has a worker read one part of an archive for itself. It may be repeated.
+    pub async fn order_part(&self, order: &PartOrder) -> Result<PartReport, Error> {
+        let sent = serde_json::to_vec(order).expect("an order is plain data");
+        let response = self.request(Method::POST, "/v1/restore/parts", sent).await?;
+        let report = postcard::from_bytes(&body::whole(response, self.timeout).await?).ok();
+        let report = report.filter(|report: &PartReport| report.part == order.part);
+        report.ok_or_else(|| unreadable("it is no report of the part"))
     }
 }
 

@@ -24,6 +24,7 @@ mod json;
 mod key;
 pub mod limits;
 pub mod load;
+pub mod load_parts;
 pub mod membership;
 pub mod number;
 pub mod overview;

@@ -21,7 +21,7 @@
 //! | `worker` | Starting, starting afresh and stopping |
 //! | `http`, `succession` | The port for clients and operators, and recovering earlier incarnations |
 //! | `raising` | Bringing an older cluster to a version that this release serves |
-//! | `archive`, `last_cut`, `loader`, `standby` | Cuts, bases and the change feed, restores and promotions |
+//! | `archive`, `last_cut`, `loader`, `part_loader`, `standby` | Cuts, bases and the change feed, restores and promotions |
 //! | `audit`, `sign_on` | The audit log, and exchanging issuers' JWTs for tokens |
 //! | `driver`, `reads` | The engine's event loop, and reads that go past it to the store |
 //! | `admin` | Deployments, settings, upgrades and the overview |
@@ -43,6 +43,7 @@ mod http;
 mod inbox;
 mod last_cut;
 mod loader;
+mod part_loader;
 mod peers;
 mod raising;
 mod reads;

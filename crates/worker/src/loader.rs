@@ -38,7 +38,7 @@ fn refusal(message: &str) -> Problem {
     Problem::new(Code::BadRequest, message)
 }
 
-async fn current(shell: &Shell) -> Result<Load, Problem> {
+pub(crate) async fn current(shell: &Shell) -> Result<Load, Problem> {
     Ok(*shell.current_view().await?.load.unwrap_or_default())
 }
 
@@ -258,16 +258,24 @@ pub(crate) async fn begin_at_every_shard(shell: &Shell) -> Result<Begun, Problem
     })
 }
 
-/// Each try first asks whether the load goes on. The store turns away one that is late even so.
 pub(crate) async fn load_batch(shell: &Shell, batch: LoadBatch) -> Result<(), Problem> {
-    let (LoadBatch { source, version, writes }, Load { token, .. }) =
-        (batch, current(shell).await?);
-    let requests = prepare(shell, (token, version), writes.into_iter().map(checked)).await?;
+    let stamp = (current(shell).await?.token, batch.version);
+    load_writes(shell, &batch.source, stamp, batch.writes.into_iter()).await
+}
+
+/// Each try first asks whether the load goes on. The store turns away one that is late even so.
+pub(crate) async fn load_writes(
+    shell: &Shell,
+    source: &str,
+    stamp: (FencingToken, u32),
+    writes: impl Iterator<Item = (Key, Option<Value>)> + Send + 'static,
+) -> Result<(), Problem> {
+    let requests = prepare(shell, stamp, writes.map(checked)).await?;
     let mut left = Vec::from_iter(requests.into_iter().map(fenced));
     let send = async |request: Request| (shell.store.call(request.clone()).await, request);
     loop {
         let View { load, full_node, .. } = shell.current_view().await?;
-        if own(*load.unwrap_or_default(), &source)?.stage != LoadStage::Loading {
+        if own(*load.unwrap_or_default(), source)?.stage != LoadStage::Loading {
             break;
         }
         if let Some(node) = full_node {

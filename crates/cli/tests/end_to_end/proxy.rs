@@ -63,9 +63,14 @@ impl Proxy {
         self.wait_until(|state| state.held > 0).await;
     }
 
-    /// Delivers what was held, and waits until both sides have closed every connection.
-    pub(crate) async fn release(&self) {
+    /// Delivers what was held.
+    pub(crate) fn let_go(&self) {
         self.state.send_modify(|state| state.is_released = true);
+    }
+
+    /// The same, and waits until both sides have closed every connection.
+    pub(crate) async fn release(&self) {
+        self.let_go();
         self.wait_until(|state| state.open == 0).await;
     }
 

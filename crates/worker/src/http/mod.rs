@@ -52,6 +52,7 @@ use crate::admin::overview::Survey;
 use crate::audit;
 use crate::clients::budget::Loan;
 use crate::clients::connection::Connection;
+use crate::part_loader::PartLoader;
 use crate::shell::Shell;
 use crate::sockets::listener::Listener;
 use crate::threads::offload::{Offload, Stage};
@@ -179,6 +180,7 @@ async fn converse(
 fn router(shell: Arc<Shell>) -> Router {
     let survey = Arc::<Mutex<Survey>>::default();
     let waiting = Arc::<topics::Waiting>::default();
+    let part_loader = Arc::<PartLoader>::default();
     Router::new()
         .route("/v1/workflows/{*name}", post(operations::run))
         .route("/v1/watch/{*name}", post(operations::watch))
@@ -209,6 +211,7 @@ fn router(shell: Arc<Shell>) -> Router {
         .route("/v1/standby/promote", post(restore::promote))
         .route("/v1/restore", post(restore::step))
         .route("/v1/restore/batches", post(restore::batch))
+        .route("/v1/restore/parts", post(restore::part).layer(Extension(part_loader)))
         .route("/v1/id-window", put(admin::set_id_window))
         .route("/v1/tokens", get(access::tokens).post(access::create_token))
         .route("/v1/tokens/{name}", delete(access::revoke_token))

@@ -1,9 +1,10 @@
 //! The HTTP calls of `leaseflow restore`.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Json;
 use axum::body::Body;
+use axum::{Extension, Json};
 use leaseflow_net::access::tokens;
 use leaseflow_protocol::load::{LoadBatch, LoadStage, LoadStep, Stepped};
 use leaseflow_protocol::request::Problem;
@@ -12,9 +13,11 @@ use serde::Deserialize;
 use tokio::time::{Instant, sleep};
 
 use super::call::{Call, malformed};
+use super::hangup;
 use super::spelling::Failure;
 use crate::admin::deployments::off_the_runtime;
 use crate::loader::{IN_DOUBT, Loader, load_batch};
+use crate::part_loader::PartLoader;
 use crate::shell::Shell;
 use crate::standby::orders;
 
@@ -110,4 +113,24 @@ pub(super) async fn batch(call: Call, body: Body) -> Result<Json<()>, Failure> {
     call.change("the store did not take the batch in time", load_batch(&call.shell, batch))
         .await
         .map(Json)
+}
+
+pub(super) async fn part(
+    Extension(loader): Extension<Arc<PartLoader>>,
+    call: Call,
+    body: Body,
+) -> Result<Vec<u8>, Failure> {
+    let (order, _reservation) = call.reserved_json(body, BODY_BYTES_MAX).await?;
+    // Such a cluster cannot be restored into, and may be serving.
+    if call.shell.standing.borrow().view.archive.is_some() {
+        return Err(malformed("this cluster's own archive is on").into());
+    }
+    let taking = async {
+        tokio::select! {
+            report = loader.take(&call.shell, order) => report,
+            () = call.socket.hung_up() => Err(hangup::problem()),
+        }
+    };
+    let report = call.change("the archive or the store did not answer in time", taking).await?;
+    Ok(postcard::to_stdvec(&report).expect("it is plain data"))
 }

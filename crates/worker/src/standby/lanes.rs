@@ -4,6 +4,7 @@ use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use leaseflow_archive::Part;
 use leaseflow_engine::{Requeue, is_backed_up, is_outbox};
+use leaseflow_protocol::load_parts::PartName;
 use leaseflow_protocol::membership::View;
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::standby::{Following, LANES, PartOf, Promotion, StandbyRequest};
@@ -61,18 +62,13 @@ pub(super) async fn load(source: &Source<'_>, lanes: &[u64]) {
 async fn load_part(source: &Source<'_>, number: u64) -> Result<(), Problem> {
     let (archive, timeline, after) =
         (&source.archive, source.followed.timeline, source.followed.after);
-    match source.followed.part(number) {
-        PartOf::Page(place) => {
-            let page = archive.part_of_page(timeline, after, source.page(place).await?).await?;
-            write(source, number, page).await
-        }
-        PartOf::Sweep => crossing::sweep(source, number).await,
-        PartOf::Cut(tick) => {
-            let pieces =
-                archive.parts_of_cut(timeline, after, (tick, source.cut(tick).await?)).await?;
-            pieces.err_into().try_for_each(|piece| write(source, number, piece)).await
-        }
-    }
+    let part = match source.followed.part(number) {
+        PartOf::Page(place) => PartName::Page(source.page(place).await?),
+        PartOf::Sweep => return crossing::sweep(source, number).await,
+        PartOf::Cut(tick) => PartName::Cut(tick, source.cut(tick).await?.tenures),
+    };
+    let pieces = archive.pieces(timeline, after, part).await?;
+    pieces.err_into().try_for_each(|piece| write(source, number, piece)).await
 }
 
 async fn write(source: &Source<'_>, number: u64, part: Part) -> Result<(), Problem> {

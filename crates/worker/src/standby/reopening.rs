@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use futures::{StreamExt, TryStreamExt, stream};
 use leaseflow_archive::{Error, Name, Part, Stretch, unless_lost};
 use leaseflow_engine::is_outbox;
+use leaseflow_protocol::load_parts::PartName;
 use leaseflow_protocol::request::Problem;
 use leaseflow_protocol::standby::{Opening, PartOf, StandbyRequest};
 use leaseflow_protocol::time::{Tick, Timeline};
@@ -93,16 +94,12 @@ async fn writes_to_outboxes(
         (&source.archive, source.followed.timeline, source.followed.after);
     let of =
         |part: Part| Vec::from_iter(part.queued.into_iter().filter(|it| is_outbox(it.0.name())));
-    match source.followed.part(part) {
-        PartOf::Page(place) => {
-            archive.part_of_page(timeline, after, source.page(place).await?).await.map(of)
-        }
-        PartOf::Sweep => Ok(Vec::new()),
-        PartOf::Cut(tick) => {
-            let cut = (tick, source.cut(tick).await?);
-            archive.parts_of_cut(timeline, after, cut).await?.map_ok(of).try_concat().await
-        }
-    }
+    let part = match source.followed.part(part) {
+        PartOf::Page(place) => PartName::Page(source.page(place).await?),
+        PartOf::Sweep => return Ok(Vec::new()),
+        PartOf::Cut(tick) => PartName::Cut(tick, source.cut(tick).await?.tenures),
+    };
+    archive.pieces(timeline, after, part).await?.map_ok(of).try_concat().await
 }
 
 pub(super) fn with_advice(Problem { code, message, .. }: Problem) -> Problem {

@@ -6,18 +6,25 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::{Stream, StreamExt, TryStreamExt, future, stream};
-use leaseflow_archive::{Archive, Error, Moment, Name, Part, StoredCut};
+use leaseflow_archive::{Archive, Error, Moment, Name, Part};
 use leaseflow_client::unix_ms;
+use leaseflow_protocol::load::Load;
+use leaseflow_protocol::load_parts::{Origin, PartName, PartReport, PartTask};
 use leaseflow_protocol::time::TICK_MS;
+use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
 use super::loading::{Source, Target};
+use super::readers::Readers;
 use super::settings::Settings;
 use super::{To, tell_age};
 use crate::terminal::{exact_time, progress_bar};
 
 const LAG_MS_MAX: u64 = 5000;
-const OBJECTS_AT_ONCE: usize = 32;
+/// So much of a part's objects counts as one batch.
+const BATCH_STORED_BYTES: usize = 256 << 10;
+/// These bound the parts that the command reads for itself.
+const PARTS_AT_ONCE: usize = 32;
 /// And one for each core. Each may be half a second of a whole cluster's commits.
 const CUTS_AT_ONCE_MAX: usize = 8;
 
@@ -55,7 +62,11 @@ pub(super) async fn restore(
     let Moment { timeline, ref base, tick, .. } = moment;
     let part_count = base.pages.len() as u64 + (tick.0 - base.after.0);
     let settings = settings_of(&archive, &moment).await.context(UNFIT)?;
-    check(&archive, &moment, part_count).await.context(UNFIT)?;
+    let (owner, end) = (archive.owner().to_owned(), (tick, moment.cut.cut.unix_ms));
+    let origin = Origin { url: url.to_owned(), owner, timeline, after: base.after, end };
+    let readers = Readers::new(&origin, target.as_ref()).await?;
+    let reading = Reading { archive: &archive, origin: &origin, pages: &base.pages, readers };
+    let weights = reading.check(part_count).await.context(UNFIT)?;
     let contents = format!(
         "a base of {} keys and ids, and every commit from then until {}",
         base.keys,
@@ -67,9 +78,8 @@ pub(super) async fn restore(
         return Ok(());
     };
     let name = asked + &serde_json::to_string(&(timeline, base.after, tick))?;
-    target
-        .restore(Source { name, contents, part_count, parts: parts(&archive, &moment), settings })
-        .await
+    let parts = |load| reading.load(load, &weights);
+    target.restore(Source { name, contents, part_count, parts, settings }).await
 }
 
 /// A time that is about now may have yet to reach the archive.
@@ -95,39 +105,80 @@ async fn settings_of(archive: &Archive, moment: &Moment) -> Result<Settings> {
     Ok(Settings { unix_ms: cut.unix_ms, code, id_window: cut.id_window, tokens })
 }
 
-/// Reads every object that the restore will.
-async fn check(
-    archive: &Archive,
-    Moment { timeline, base, tick, .. }: &Moment,
-    part_count: u64,
-) -> Result<()> {
-    let progress = progress_bar("checking", part_count);
-    let pages = stream::iter(&base.pages).map(|page| Ok(vec![Name::Page(base.after, *page)]));
-    let segments = archive.cuts(*timeline, base.after.next(), *tick).map_ok(
-        |(tick, StoredCut { cut, .. })| {
-            cut.tenures.into_iter().map(|tenure| Name::Segment(tick, tenure)).collect()
-        },
-    );
-    let parts = pages.chain(segments).inspect(|_| progress.inc(1));
-    let names = parts.map_ok(|names| stream::iter(names).map(Ok)).try_flatten();
-    let checked =
-        names.try_for_each_concurrent(OBJECTS_AT_ONCE, |name| archive.check(*timeline, name)).await;
-    progress.finish_and_clear();
-    Ok(checked?)
+/// The parts of one moment.
+struct Reading<'a> {
+    archive: &'a Archive,
+    origin: &'a Origin,
+    pages: &'a [u64],
+    readers: Readers<'a>,
 }
 
-fn parts(archive: &Archive, moment: &Moment) -> impl Stream<Item = Result<Part>> {
-    let &Moment { timeline, ref base, tick, .. } = moment;
-    let page = move |number: &u64| archive.part_of_page(timeline, base.after, *number);
-    let cut = move |(tick, StoredCut { cut, .. })| {
-        archive.parts_of_cut(timeline, base.after, (tick, cut))
-    };
-    let cuts_at_once = available_parallelism().map_or(1, NonZero::get).clamp(2, CUTS_AT_ONCE_MAX);
-    let log =
-        archive.cuts(timeline, base.after.next(), tick).map_ok(cut).try_buffered(cuts_at_once);
-    stream::iter(&base.pages)
-        .map(page)
-        .buffered(OBJECTS_AT_ONCE)
-        .chain(log.try_flatten())
-        .err_into()
+impl Reading<'_> {
+    fn pages(&self) -> impl Stream<Item = Result<PartName>> {
+        stream::iter(self.pages).map(|number| Ok(PartName::Page(*number)))
+    }
+
+    fn cuts(&self) -> impl Stream<Item = Result<PartName>> {
+        let &Origin { timeline, after, end: (last, _), .. } = self.origin;
+        let cuts = self.archive.cuts(timeline, after.next(), last);
+        cuts.map_ok(|(tick, stored)| PartName::Cut(tick, stored.cut.tenures)).err_into()
+    }
+
+    /// Has every object read that the restore will read. It gives each part's size, in batches.
+    async fn check(&self, part_count: u64) -> Result<Vec<usize>> {
+        let progress = progress_bar("checking", part_count);
+        let chore = |part: PartName| (part.clone(), part.object_count(), PartTask::Check);
+        // A cut may have hundreds of objects, and each takes a connection.
+        let objects = &Semaphore::new(PARTS_AT_ONCE);
+        let weigh = async |(part, report): (PartName, Option<PartReport>)| {
+            let stored_bytes = match report {
+                Some(report) => report.stored_bytes,
+                None => {
+                    let count = part.object_count().min(PARTS_AT_ONCE);
+                    let _room = objects.acquire_many(count as u32).await?;
+                    self.archive.check_part(self.origin, part).await?
+                }
+            };
+            progress.inc(1);
+            Ok(stored_bytes.div_ceil(BATCH_STORED_BYTES))
+        };
+        let reports = self.readers.hand_out(self.pages().chain(self.cuts()).map_ok(chore));
+        let weights = reports.map_ok(weigh).try_buffered(PARTS_AT_ONCE).try_collect().await;
+        progress.finish_and_clear();
+        weights
+    }
+
+    /// Has the workers load the parts, and gives what they have left of each.
+    fn load(&self, load: Load, weights: &[usize]) -> impl Stream<Item = Result<Part>> {
+        let cores = available_parallelism().map_or(1, NonZero::get);
+        let pages = self.load_from(0, self.pages(), load.clone(), weights);
+        let cuts = self.load_from(self.pages.len(), self.cuts(), load, weights);
+        let cuts = cuts.try_buffered(cores.clamp(2, CUTS_AT_ONCE_MAX));
+        pages.try_buffered(PARTS_AT_ONCE).chain(cuts).try_flatten()
+    }
+
+    fn load_from(
+        &self,
+        first: usize,
+        parts: impl Stream<Item = Result<PartName>>,
+        Load { source, parts: loaded, .. }: Load,
+        weights: &[usize],
+    ) -> impl Stream<Item = Result<impl Future<Output = Result<Pieces>>>> {
+        let chores = parts.zip(stream::iter(first..)).map(move |(part, number)| {
+            // Those that an earlier run has loaded are read again, for their queues.
+            let is_loaded = (number as u64) < loaded;
+            let task = if is_loaded { PartTask::Read } else { PartTask::Load(source.clone()) };
+            Ok((part?, weights[number], task))
+        });
+        let &Origin { timeline, after, .. } = self.origin;
+        self.readers.hand_out(chores).map_ok(move |(part, report)| async move {
+            let pieces = match report {
+                Some(it) => stream::iter([Ok(Part::new(part.version(after), it.queued))]).boxed(),
+                None => self.archive.pieces(timeline, after, part).await?,
+            };
+            Ok(pieces.err_into().boxed())
+        })
+    }
 }
+
+type Pieces = stream::BoxStream<'static, Result<Part>>;

@@ -60,7 +60,7 @@ pub(super) async fn restore(path: &Path, target: Option<Target>) -> Result<()> {
             name: format!("backup {nonce:x}"),
             contents,
             part_count,
-            parts,
+            parts: |_| parts,
             settings,
         })
         .await

@@ -39,6 +39,7 @@ pub(super) struct Source<Parts> {
     /// For people.
     pub(super) contents: String,
     pub(super) part_count: u64,
+    /// Gives what is left for the command to load of each, once the load has begun.
     pub(super) parts: Parts,
     pub(super) settings: Settings,
 }
@@ -90,9 +91,9 @@ struct Loading {
 }
 
 impl Target {
-    pub(super) async fn restore(
+    pub(super) async fn restore<Parts: Stream<Item = Result<Part>>>(
         self,
-        mut source: Source<impl Stream<Item = Result<Part>>>,
+        mut source: Source<impl FnOnce(Load) -> Parts>,
     ) -> Result<()> {
         let clients = self.remote.connect_to_each().await?;
         let begin = LoadStep::Begin(source.name);
@@ -112,8 +113,9 @@ impl Target {
             Window::through(clients.clone(), self.remote.timeout()),
             progress_bar("loading", source.part_count),
         );
+        let parts = (source.parts)(load.clone());
         let loading = Loading { clients, target: self, load, incarnation, window };
-        let restored = loading.go_on(source.parts, source.settings, &progress).await;
+        let restored = loading.go_on(parts, source.settings, &progress).await;
         progress.finish_and_clear();
         restored.context("the restore is incomplete; run it again to go on")?;
         eprintln!("restored {}, in {:.1?}", source.contents, progress.elapsed());
@@ -204,15 +206,18 @@ impl Loading {
             let Part { version, is_continued, batches, .. } = part?;
             count += u64::from(!is_continued);
             let number = count - 1;
+            // A part counts as progress even if a worker has loaded all of it.
+            let mark = batches.is_empty().then_some(None);
             let batches = batches.into_iter().filter(move |_| number >= skipped);
-            let batches = batches.map(move |it| it.encode(&self.load.source, version));
+            let batches =
+                batches.map(move |it| Some(it.encode(&self.load.source, version))).chain(mark);
             anyhow::Ok(stream::iter(batches).map(move |batch| anyhow::Ok((number, batch))))
         });
         let mut clients = self.clients.iter().cycle();
         let sends = batches.try_flatten().map_ok(|(number, batch)| {
             let client = clients.next().expect("there is a worker");
             async move {
-                let batch = bytes::Bytes::from(batch);
+                let Some(batch) = batch.map(bytes::Bytes::from) else { return Ok(number) };
                 let attempt = async || {
                     self.target.insist(async || client.load_batch(batch.clone()).await).await
                 };

@@ -7,6 +7,7 @@
 mod archive;
 mod file;
 mod loading;
+mod readers;
 mod settings;
 
 use std::path::PathBuf;
