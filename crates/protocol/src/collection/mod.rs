@@ -51,6 +51,12 @@ impl Entry {
         [&[Tag::Collection as u8][..], &length, key, &self.value].concat().into()
     }
 
+    /// The encoded sort key in what [`Self::to_import`] has given. `None` for a plain value.
+    pub fn sort_key_in_import(value: &[u8]) -> Option<&[u8]> {
+        let (length, rest) = Tag::Collection.strip(value)?.split_first_chunk()?;
+        rest.get(..u16::from_le_bytes(*length).into())
+    }
+
     /// The inverse of [`Self::to_import`], or `None` for anything that a workflow could not put.
     pub fn from_import(value: &[u8]) -> Option<Self> {
         let (length, rest) = Tag::Collection.strip(value)?.split_first_chunk()?;
