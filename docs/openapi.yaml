@@ -309,7 +309,8 @@ paths:
           schema: { type: boolean, default: false }
         - name: limit
           in: query
-          schema: { type: integer, format: int64, minimum: 1, maximum: 1000, default: 100 }
+          description: At most 1,000, or the `nextLimit` of the page before.
+          schema: { type: integer, format: int64, minimum: 1, maximum: 20000, default: 100 }
         - $ref: "#/components/parameters/Timeout"
       responses:
         "200":
@@ -1467,6 +1468,7 @@ components:
         keys: { $ref: "#/components/schemas/Names" }
         values: { type: array, description: "If they were asked for, one for each key." }
         next: { type: [string, "null"] }
+        nextLimit: { type: integer, format: int64, description: "A higher `limit` that the next page may have." }
     Lease:
       type: object
       required: [holder, token]

@@ -233,8 +233,7 @@ func (c *Client) List(ctx context.Context, listing Listing, visit func(key strin
 	if listing.Values {
 		query.Set("values", "true")
 	}
-	for visited := 0; listing.Limit == 0 || visited < listing.Limit; {
-		limit := pageKeys
+	for visited, limit := 0, pageKeys; listing.Limit == 0 || visited < listing.Limit; {
 		if listing.Limit != 0 {
 			limit = lesser(limit, listing.Limit-visited)
 		}
@@ -257,6 +256,9 @@ func (c *Client) List(ctx context.Context, listing Listing, visit func(key strin
 		}
 		visited += len(page.Keys)
 		query.Set("start", *page.Next)
+		if limit = page.NextLimit; limit == 0 {
+			limit = pageKeys
+		}
 	}
 	return nil
 }

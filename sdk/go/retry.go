@@ -102,6 +102,7 @@ type answer struct {
 	Keys                  []string
 	Values                []json.RawMessage
 	Next                  *string
+	NextLimit             int
 	Events                []Event
 	Receipt               uint64
 	Lost                  []string

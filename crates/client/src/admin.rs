@@ -127,11 +127,22 @@ impl Client {
     /// values, there is one for each key.
     /// A collection has no JSON: its value is only [its tag](leaseflow_protocol::collection::is_collection).
     pub async fn list(&self, query: &KeyQuery) -> Result<(KeyPage, Vec<Value>), Error> {
-        let query = KeyQuery { limit: query.limit.or(Some(LISTING_KEYS_MAX)), ..query.clone() };
+        self.list_and_advance(&mut query.clone()).await
+    }
+
+    /// The same, and makes `query` that of the next page, with the highest limit that it may have.
+    /// After the last page it has no `start`.
+    pub async fn list_and_advance(
+        &self,
+        query: &mut KeyQuery,
+    ) -> Result<(KeyPage, Vec<Value>), Error> {
+        query.limit.get_or_insert(LISTING_KEYS_MAX);
         let response =
-            self.request(Method::GET, &format!("/v1/keys?{}", query_of(query)), "").await?;
+            self.request(Method::GET, &format!("/v1/keys?{}", query_of(&*query)), "").await?;
         let body = body::whole(response, self.timeout).await?;
         let page: KeyPage = serde_json::from_slice(&body).map_err(unreadable)?;
+        let offer = member_text(&body, "nextLimit").and_then(|it| serde_json::from_slice(it).ok());
+        (query.start, query.limit) = (page.next.clone(), offer.or(Some(LISTING_KEYS_MAX)));
         let collections: Vec<String> =
             serde_json::from_slice(member_text(&body, "collections").unwrap_or(b"[]"))
                 .map_err(unreadable)?;

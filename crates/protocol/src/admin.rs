@@ -88,7 +88,8 @@ impl KeyPage {
         let frontier = pages.iter().filter_map(|page| page.next.clone()).min_by(order);
         let mut keys: Vec<_> = pages.into_iter().flat_map(|page| page.keys).collect();
         keys.retain(|key| frontier.as_ref().is_none_or(|frontier| order(key, frontier).is_lt()));
-        keys.sort_unstable_by(order);
+        // This sort finds the pages' own order, and only merges them.
+        keys.sort_by(order);
         keys.dedup();
         let next = keys.get(limit).cloned().or(frontier);
         keys.truncate(limit);

@@ -30,8 +30,10 @@ pub const ID_BYTES_MAX: usize = 256;
 pub const IMPORT_KEYS_MAX: usize = 1024;
 /// Names and values in one batch of an import.
 pub const IMPORT_BYTES_MAX: usize = 1 << 20;
-/// Keys in one page of a listing.
+/// Keys in the first page of a listing, or in one with values.
 pub const LISTING_KEYS_MAX: u16 = 1000;
+/// Keys in any other. A page costs a seek in every slot, however short it is.
+pub const LONG_PAGE_KEYS_MAX: u16 = 20_000;
 /// The length of a deployment, once compiled.
 pub const DEPLOYMENT_BYTES_MAX: usize = 4 << 20;
 /// How long a request waits when its client names no timeout.

@@ -81,6 +81,8 @@ impl ClusterVersion {
     pub const GUARDS: Self = Self(26);
     /// A new store notes which [creation](crate::membership::View::creation) it is.
     pub const CREATIONS: Self = Self(26);
+    /// A listing offers [long pages](crate::limits::LONG_PAGE_KEYS_MAX), which every worker then gives.
+    pub const LONG_PAGES: Self = Self(26);
     /// A consumer may change the lease of an event that it holds.
     pub const EVENT_LEASES: Self = Self(26);
     /// An event is stored with its time, and its request's `traceparent`.

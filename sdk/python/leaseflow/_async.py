@@ -57,6 +57,7 @@ class Listing:
     reverse: bool
     limit: int | None
     values: bool = False
+    page_keys: int = PAGE_KEYS
 
 
 class AsyncClient:
@@ -311,13 +312,14 @@ class AsyncClient:
     async def _page(self, listing: Listing, timeout_s: float | None) -> list[Any]:
         """Takes the next keys, or keys and values, off the front of `listing`."""
         prefix = _checked("a prefix", listing.prefix)
-        query = {"prefix": prefix, "limit": min(listing.limit or PAGE_KEYS, PAGE_KEYS)}
+        limit = min(listing.limit or listing.page_keys, listing.page_keys)
+        query = {"prefix": prefix, "limit": limit}
         query |= {} if listing.start is None else {"start": _checked("start", listing.start)}
         query |= {"reverse": "true"} if listing.reverse else {}
         query |= {"values": "true"} if listing.values else {}
         request = Request("GET", f"/v1/keys?{urlencode(query)}", {}, reads="keys")
         page = await self._settle(request, timeout_s)
-        listing.start = page["next"]
+        listing.start, listing.page_keys = page["next"], page.get("nextLimit", PAGE_KEYS)
         if listing.start is None:
             listing.limit = 0
         elif listing.limit:

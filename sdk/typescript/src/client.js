@@ -131,9 +131,10 @@ class Client {
     let { start, reverse, limit = Infinity, timeoutMs = this.#timeoutMs } = options;
     checkName("a prefix", listing.prefix);
     if (start !== undefined) checkName("start", start);
+    let pageKeys = PAGE_KEYS;
     while (start !== null && limit > 0) {
       // `URLSearchParams` would take half of a surrogate pair for U+FFFD, and so for another name.
-      const query = Object.entries({ ...listing, limit: Math.min(limit, PAGE_KEYS), start })
+      const query = Object.entries({ ...listing, limit: Math.min(limit, pageKeys), start })
         .flatMap(([name, it]) => (it === undefined ? [] : `${name}=${encodeURIComponent(it)}`))
         .concat(reverse ? "reverse=true" : [])
         .join("&");
@@ -141,6 +142,7 @@ class Client {
       const page = await this.#workers.settle(request, timeoutMs);
       yield page;
       [start, limit] = [page.next, limit - page.keys.length];
+      pageKeys = page.nextLimit ?? PAGE_KEYS;
     }
   }
 

@@ -74,8 +74,8 @@ pub(crate) async fn keys(args: KeysArgs) -> Result<()> {
     let mut wanted = limit.unwrap_or(usize::MAX);
     let mut out = BufWriter::new(output::stdout()?);
     while wanted > 0 {
-        query.limit = Some(wanted.min(LISTING_KEYS_MAX.into()) as u16);
-        let (page, values) = client.list(&query).await?;
+        query.limit = Some(wanted.min(query.limit.unwrap_or(LISTING_KEYS_MAX).into()) as u16);
+        let (page, values) = client.list_and_advance(&mut query).await?;
         for (index, key) in page.keys.iter().enumerate() {
             let name = serde_json::to_string(key)?;
             match values.get(index) {
@@ -91,7 +91,6 @@ pub(crate) async fn keys(args: KeysArgs) -> Result<()> {
         }
         out.flush()?;
         wanted = if page.next.is_some() { wanted.saturating_sub(page.keys.len()) } else { 0 };
-        query.start = page.next;
     }
     Ok(())
 }

@@ -74,6 +74,23 @@ async fn listings_give_values_either_way_and_an_export_takes_a_prefix() {
 }
 
 #[tokio::test]
+async fn a_listing_goes_on_in_long_pages_which_end_at_a_mebibyte() {
+    let cluster = TestCluster::start().await;
+    let (worker, name) = (cluster.worker(0), |n| format!("{n:04}{}", "x".repeat(396)));
+    let names = Vec::from_iter((0..5000).map(name));
+    import(worker, &lines(names.iter().map(|name| (name.clone(), json!(0)))));
+    let page = async |query: &str| worker.call(Method::GET, &format!("/v1/keys?{query}")).await;
+    assert_eq!(page("limit=1000").await.body["nextLimit"], 20_000);
+    let long = page("limit=20000&start=1").await.body;
+    assert!(long["keys"] == json!(names[1000..3621]) && long["next"] == names[3621]);
+    page("limit=20001&start=1").await.message(400, "refused", "bad_request");
+    page("limit=1001&start=1&values=true").await.message(400, "refused", "bad_request");
+    assert!(worker.command(&["keys"]).succeeds().lines().eq(&names));
+    let reversed = worker.command(&["keys", "--reverse", "--limit=4500"]).succeeds();
+    assert!(reversed.lines().eq(names[500..].iter().rev()));
+}
+
+#[tokio::test]
 async fn a_split_counter_is_listed_as_one_number() {
     let (cluster, mut total) = (TestCluster::start().await, 0);
     eventually("the counter is split", async || {

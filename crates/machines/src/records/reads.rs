@@ -2,7 +2,7 @@
 
 use leaseflow_protocol::admin::KeyPage;
 use leaseflow_protocol::expiry::is_unexpired;
-use leaseflow_protocol::limits::LISTING_KEYS_MAX;
+use leaseflow_protocol::limits::LONG_PAGE_KEYS_MAX;
 use leaseflow_protocol::store::{Claimed, Listing, RecordRequest, Reply};
 use leaseflow_protocol::{AfterImage, Key, Record, Value};
 
@@ -108,19 +108,24 @@ fn page_of<E>(
     now_ms: u64,
     rows: impl Iterator<Item = Result<AfterImage, E>>,
 ) -> Result<Reply, E> {
-    let limit = usize::from(listing.limit.min(LISTING_KEYS_MAX));
-    let mut page = KeyPage::default();
+    let limit = usize::from(listing.limit.min(LONG_PAGE_KEYS_MAX));
+    let (mut page, mut bytes) = (KeyPage::default(), 0);
     for (index, image) in rows.enumerate() {
         let AfterImage { key, record } = image?;
         if !key.name().starts_with(&listing.prefix) {
             break;
         }
-        if page.keys.len() >= limit || index >= SCAN_RECORDS_MAX {
+        if page.keys.len() >= limit
+            || index >= SCAN_RECORDS_MAX.max(2 * limit)
+            || bytes >= PAGE_BYTES
+        {
             page.next = Some(key.name().to_owned());
             break;
         }
-        let value = record.value.filter(|value| is_unexpired(value, now_ms));
-        page.keys.extend(value.map(|_| key.name().to_owned()));
+        if record.value.is_some_and(|value| is_unexpired(&value, now_ms)) {
+            bytes += key.name().len();
+            page.keys.push(key.name().to_owned());
+        }
     }
     Ok(Reply::Keys(page))
 }

@@ -4,7 +4,7 @@ use leaseflow_machines::PAGE_BYTES;
 use leaseflow_protocol::admin::KeyPage;
 use leaseflow_protocol::expiry::is_unexpired;
 use leaseflow_protocol::id::{encode_date, split_date};
-use leaseflow_protocol::limits::LISTING_KEYS_MAX;
+use leaseflow_protocol::limits::LONG_PAGE_KEYS_MAX;
 use leaseflow_protocol::store::{Listing, RecordRequest, Reply, Traces};
 use leaseflow_protocol::{Key, Tenure, Value};
 
@@ -112,7 +112,7 @@ async fn list(
                    where key between $1 and $2 order by key limit $3";
         (listing.first(), Key::user(&Listing::end_of(&listing.prefix)), sql)
     };
-    let limit = listing.limit.min(LISTING_KEYS_MAX);
+    let limit = listing.limit.min(LONG_PAGE_KEYS_MAX);
     let rows =
         session.call(sql, &[&first.encoded(), &last.encoded(), &(i64::from(limit) + 1)]).await?;
     let mut page = KeyPage::default();

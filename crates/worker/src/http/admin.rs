@@ -8,20 +8,21 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use leaseflow_protocol::access::Need;
 use leaseflow_protocol::admin::{
-    DeployOptions, Deployed, Deployments, KeyQuery, Lease, REPLACES_HEADER, SEEN_REVISION_HEADER,
-    Status,
+    DeployOptions, Deployed, Deployments, KeyPage, KeyQuery, Lease, REPLACES_HEADER,
+    SEEN_REVISION_HEADER, Status,
 };
 use leaseflow_protocol::limits::{
-    DEPLOYMENT_BYTES_MAX, ID_WINDOW_MS_MIN, KEY_BYTES_MAX, LISTING_KEYS_MAX,
+    DEPLOYMENT_BYTES_MAX, ID_WINDOW_MS_MIN, KEY_BYTES_MAX, LISTING_KEYS_MAX, LONG_PAGE_KEYS_MAX,
 };
 use leaseflow_protocol::membership::{DeploymentId, Note};
 use leaseflow_protocol::overview::Overview;
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::upgrade::Upgrade;
+use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::workflow::Runner;
 use leaseflow_protocol::{IdWindow, Key, Value};
 use leaseflow_runtime::Limits;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, OwnedSemaphorePermit};
 
 use super::call::{Call, malformed};
@@ -112,9 +113,12 @@ pub(super) async fn deployments(call: Call) -> Reply<Deployments> {
 
 pub(super) async fn keys(call: Call) -> Result<Response, Failure> {
     let query @ KeyQuery { values: has_values, as_loaded, .. } = call.query()?;
-    if query.limit.is_some_and(|limit| !(1..=LISTING_KEYS_MAX).contains(&limit)) {
-        return Err(malformed(format!("limit is from 1 to {LISTING_KEYS_MAX}")).into());
+    let may_be_long = query.start.is_some() && !has_values;
+    let limit_max = if may_be_long { LONG_PAGE_KEYS_MAX } else { LISTING_KEYS_MAX };
+    if query.limit.is_some_and(|limit| !(1..=limit_max).contains(&limit)) {
+        return Err(malformed(format!("limit is from 1 to {limit_max}")).into());
     }
+    let wants_all_it_can = query.limit >= Some(LISTING_KEYS_MAX);
     check_key(&query.prefix).and(check_key(query.start.as_deref().unwrap_or_default()))?;
     call.check_may_read(&query.prefix)?;
     call.audit_read("list", &query.prefix).await?;
@@ -122,12 +126,25 @@ pub(super) async fn keys(call: Call) -> Result<Response, Failure> {
     let read = async {
         let mut page = listing::page(&call.shell, query).await?;
         if !has_values {
-            return Ok(Json(page).into_response());
+            // The next page may be asked of any worker, so none may be of the last release.
+            let is_offered = wants_all_it_can
+                && page.next.is_some()
+                && call.shell.standing.borrow().view.version >= ClusterVersion::LONG_PAGES;
+            let next_limit = is_offered.then_some(LONG_PAGE_KEYS_MAX);
+            return Ok(Json(NamesPage { page, next_limit }).into_response());
         }
         let values = listing::values(&call.shell, &mut page).await?;
         Ok(spelling::page_with_values(&page, &values))
     };
     Ok(call.ask(Wanted::of(as_loaded).read(&call.shell, read)).await?)
+}
+
+#[derive(Serialize)]
+struct NamesPage {
+    #[serde(flatten)]
+    page: KeyPage,
+    #[serde(rename = "nextLimit", skip_serializing_if = "Option::is_none")]
+    next_limit: Option<u16>,
 }
 
 pub(super) async fn lease(call: Call) -> Reply<Lease> {

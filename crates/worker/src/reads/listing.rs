@@ -10,7 +10,7 @@
 //! Values come from the records, so that no lease moves. Each was committed, but a page is no
 //! snapshot.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::mem;
 use std::ops::RangeInclusive;
 use std::sync::atomic::Ordering;
@@ -33,8 +33,10 @@ use crate::reads::records;
 use crate::shell::{Shell, misfit};
 
 const KEYS_DEFAULT: u16 = 100;
-/// With twice its even share and this many more, a shard almost never cuts a page short.
-const SPARE_KEYS: u16 = 16;
+/// With its even share, the usual spread of that and this many more, a shard seldom cuts a page short.
+const SPARE_KEYS: usize = 16;
+/// Bounds a long page for a slow link. No page of the usual length has as much.
+const NAMES_BYTES_MAX: usize = 1 << 20;
 /// A page ends with the value that takes it past this.
 const VALUES_BYTES_MAX: usize = 1 << 20;
 /// Bounds the store's replies, whatever the values' sizes.
@@ -77,7 +79,11 @@ async fn unless_any_expires(
     times_ms: RangeInclusive<u64>,
 ) -> Result<Option<KeyPage>, Problem> {
     let mut page = list(shell, listing, reverse, *times_ms.start()).await?;
-    let later = BTreeSet::from_iter(list(shell, listing, reverse, *times_ms.end()).await?.keys);
+    let later = list(shell, listing, reverse, *times_ms.end()).await?;
+    if later == page {
+        return Ok(Some(page));
+    }
+    let later = HashSet::<_>::from_iter(later.keys);
     // A write between the two reads also makes them differ, so only a record can tell.
     let missing = Vec::from_iter(page.keys.iter().filter(|it| !later.contains(*it)).cloned());
     for names in missing.chunks(READ_KEYS_MAX) {
@@ -96,7 +102,8 @@ fn has_expiring(
     at_ms: u64,
 ) -> bool {
     let value_of = |name: &String| stored.get(&Key::user(name));
-    page.keys.retain(|name| !names.contains(name) || value_of(name).is_some());
+    let gone = BTreeSet::from_iter(names.iter().filter(|name| value_of(name).is_none()));
+    page.keys.retain(|name| !gone.contains(name));
     names.iter().filter_map(value_of).any(|value| !is_unexpired(value, at_ms))
 }
 
@@ -118,8 +125,9 @@ async fn list(
     reverse: bool,
     now_ms: u64,
 ) -> Result<KeyPage, Problem> {
-    let (shards, limit) = (shell.store.layout().shards(), listing.limit);
-    let share = limit.min(2 * limit / shards.len() as u16 + SPARE_KEYS);
+    let (shards, limit) = (shell.store.layout().shards(), usize::from(listing.limit));
+    let even = limit / shards.len();
+    let share = limit.min(even + even / 16 + 4 * even.isqrt() + SPARE_KEYS) as u16;
     let listing = Listing { limit: share, ..listing.clone() };
     let request = RecordRequest::ListUnexpired { listing, reverse, now_ms };
     let ask = async |shard| match shell.ask_store(Request::Records(shard, request.clone())).await {
@@ -127,7 +135,14 @@ async fn list(
         _ => Err(misfit()),
     };
     let pages = shell.limits.reads.pages.take(all_or_first_error(shards.map(ask)), |_| 0).await;
-    Ok(KeyPage::merge(pages?, limit.into(), reverse))
+    let (mut page, mut bytes) = (KeyPage::merge(pages?, limit, reverse), 0);
+    let fits = |name: &&String| {
+        bytes += name.len();
+        bytes <= NAMES_BYTES_MAX
+    };
+    let count = page.keys.iter().take_while(fits).count();
+    page.next = page.keys.drain(count..).next().or(page.next);
+    Ok(page)
 }
 
 /// One for each key that is left in `page`, which loses those deleted since and any that do not fit.

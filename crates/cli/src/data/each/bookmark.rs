@@ -8,6 +8,7 @@
 //! and its witness spares listing them if the pass is known to be unfinished.
 
 use leaseflow_client::{Client, Error, KeyQuery};
+use leaseflow_protocol::limits::LISTING_KEYS_MAX;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -32,14 +33,25 @@ impl Bookmark {
         client: &Client,
         prefix: &str,
     ) -> Result<bool, Error> {
-        let (mut digest, mut start) = (0, Some(String::new()));
-        while let Some(from) = start.filter(|from| *from < self.key) {
-            let page = client.keys(prefix, &from).await?;
+        let (mut digest, mut listed, mut query) = (0, 0, query_from(prefix, ""));
+        while query.start.as_ref().is_some_and(|start| *start < self.key) {
+            let (page, _) = client.list_and_advance(&mut query).await?;
             digest = digest_with(digest, page.keys.iter().take_while(|key| **key < self.key));
-            start = page.next;
+            listed += page.keys.len() as u64;
+            shorten(&mut query, listed);
         }
         Ok(digest == self.digest)
     }
+}
+
+pub(super) fn query_from(prefix: &str, start: &str) -> KeyQuery {
+    KeyQuery { prefix: prefix.to_owned(), start: Some(start.to_owned()), ..KeyQuery::default() }
+}
+
+/// Pages grow only as a listing gets on, so that little is lost if it ends amid one.
+pub(super) fn shorten(query: &mut KeyQuery, listed: u64) {
+    let length = (listed / 2).max(LISTING_KEYS_MAX.into());
+    query.limit = query.limit.map(|offered| length.min(offered.into()) as u16);
 }
 
 /// The last key. A nearer one may have been done already, by a run that got further.

@@ -23,7 +23,7 @@ use leaseflow_protocol::id::is_id;
 use serde_json::{Map, Value, json};
 use xxhash_rust::xxh3::xxh3_128;
 
-use self::bookmark::{Bookmark, digest_with, find_witness};
+use self::bookmark::{Bookmark, digest_with, find_witness, query_from, shorten};
 use self::checkpoint::Checkpoint;
 use self::jobs::{Cluster, Job};
 use crate::data::run::EXIT_ABORTED;
@@ -180,9 +180,11 @@ async fn run_pages(
 ) -> Result<(u64, u64)> {
     let clients: Vec<Client> = (0..args.remote.urls.len()).map(|it| client.shifted(it)).collect();
     // Only a listing that begins with its first page has every write that was acknowledged.
-    let mut page = client.keys(&args.prefix, "").await?;
+    let mut query = query_from(&args.prefix, "");
+    let (mut page, _) = client.list_and_advance(&mut query).await?;
     if !start.key.is_empty() {
-        page = client.keys(&args.prefix, &start.key).await?;
+        query = query_from(&args.prefix, &start.key);
+        (page, _) = client.list_and_advance(&mut query).await?;
     }
     let (mut done, mut aborted) = (start.keys, start.aborted);
     let (mut digest, mut witness) = (start.digest, start.witness.clone());
@@ -196,9 +198,10 @@ async fn run_pages(
         let run = async |(key, client)| run_one(client, args, checkpoint, key, progress).await;
         let runs = stream::iter(together.iter().zip(clients.iter().cycle())).map(run);
         let outcomes = runs.buffer_unordered(args.parallel.into()).try_collect::<Vec<bool>>();
+        shorten(&mut query, done - start.keys + keys.len() as u64);
         let listing = async {
-            let Some(next) = next else { return Ok(None) };
-            client.keys(&args.prefix, next).await.map(Some)
+            let Some(_) = next else { return Ok(None) };
+            client.list_and_advance(&mut query).await.map(|(page, _)| Some(page))
         };
         let (outcomes, following) = tokio::join!(outcomes, listing);
         let done_before = done;

@@ -114,6 +114,7 @@ public final class Client implements AutoCloseable {
   public <E extends Exception> void list(Listing listing, Handler<Listing.Entry, E> visit)
       throws E, InterruptedException {
     String start = listing.start();
+    int pageKeys = PAGE_KEYS;
     for (long left = listing.limit(); left > 0; ) {
       String query =
           Text.query(
@@ -122,7 +123,7 @@ public final class Client implements AutoCloseable {
               "start",
               start,
               "limit",
-              Math.min(left, PAGE_KEYS),
+              Math.min(left, pageKeys),
               "reverse",
               listing.reverse(),
               "values",
@@ -133,6 +134,7 @@ public final class Client implements AutoCloseable {
         visit.handle(new Listing.Entry(page.get("keys").get(index).asText(), value));
       }
       start = page.path("next").textValue();
+      pageKeys = page.path("nextLimit").asInt(PAGE_KEYS);
       left = start == null ? 0 : left - page.get("keys").size();
     }
   }
