@@ -20,6 +20,7 @@ use futures::future::join_all;
 use leaseflow_engine::Redo;
 use leaseflow_promotion::{after_going_back, lacks_opening};
 use leaseflow_protocol::Tenure;
+use leaseflow_protocol::Value;
 use leaseflow_protocol::archive::ArchiveRequest;
 use leaseflow_protocol::load::Load;
 use leaseflow_protocol::membership::{Profile, View};
@@ -109,6 +110,14 @@ impl Store for Gate {
 
     fn journal_progress(&self) -> u64 {
         self.store.journal_progress()
+    }
+
+    fn slot_of_cursor(&self, cursor: &Value) -> Option<usize> {
+        self.store.slot_of_cursor(cursor)
+    }
+
+    fn cursor_of_slot(&self, slot: usize) -> Option<Value> {
+        self.store.cursor_of_slot(slot)
     }
 
     fn call(&self, request: Request) -> PendingReply {

@@ -34,7 +34,7 @@ pub use self::requests::{
 };
 use crate::overview::StoreHealth;
 use crate::version::ClusterVersion;
-use crate::{Key, SLOT_COUNT};
+use crate::{Key, SLOT_COUNT, Value};
 
 /// A connection to a store.
 pub trait Store: Send + Sync + 'static {
@@ -64,6 +64,16 @@ pub trait Store: Send + Sync + 'static {
     /// The same, for calls of any kind.
     fn progress(&self) -> u64 {
         0
+    }
+
+    /// The slot that a scan has reached, if this store scans in the order of slots.
+    fn slot_of_cursor(&self, _cursor: &Value) -> Option<usize> {
+        None
+    }
+
+    /// The cursor with which such a store's scan begins at a slot.
+    fn cursor_of_slot(&self, _slot: usize) -> Option<Value> {
+        None
     }
 
     /// Sends `request` now, whether or not the future is polled, and fails

@@ -20,6 +20,7 @@ use futures::FutureExt;
 use futures::future::{self, BoxFuture, join_all};
 use itertools::Itertools;
 use leaseflow_net::tls::Transport;
+use leaseflow_protocol::Value;
 use leaseflow_protocol::store::{
     Groups, Incarnation, JournalRequest, Layout, MetaRequest, PendingHealth, PendingRaise,
     PendingReply, RecordRequest, Reply, Request, Shard, Store, Unavailable,
@@ -29,6 +30,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::introduction::introduce;
 pub(crate) use self::router::Router;
+use crate::control::splits::key_range::KeyPlace;
 use crate::net::directory::Directory;
 use crate::net::{Introduction, Purpose};
 use crate::shape::{ClusterId, Group, NodeIndex, Shape};
@@ -222,6 +224,14 @@ impl Store for Client {
 
     fn journal_progress(&self) -> u64 {
         self.router.journal_progress.load(Ordering::Relaxed)
+    }
+
+    fn slot_of_cursor(&self, cursor: &Value) -> Option<usize> {
+        KeyPlace::of_cursor(Some(cursor)).map(|place| place.slot.into())
+    }
+
+    fn cursor_of_slot(&self, slot: usize) -> Option<Value> {
+        KeyPlace::of_slot(slot as u16).to_cursor()
     }
 
     fn call(&self, request: Request) -> PendingReply {

@@ -2,25 +2,32 @@
 //!
 //! A scan needs no snapshot (rule 21), so a shard's may take hours, and go on at another worker. Two
 //! that scan one shard at once each write their own pages, and either's list of them is whole.
+//!
+//! While nothing commits, several ranges of a shard are read at once. What is saved is one cursor and
+//! the pages before it, so a later range's pages are listed only once the earlier ranges have ended.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::future::pending;
+use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
 use leaseflow_archive::{Archive, Error, Name, Scan, StoredCut};
+use leaseflow_net::fan_out::all_or_first_error;
 use leaseflow_protocol::archive::{ArchiveRequest, Scanned};
 use leaseflow_protocol::membership::rendezvous_hash;
-use leaseflow_protocol::store::{RecordRequest, Reply, Request, Shard};
+use leaseflow_protocol::store::Shard;
 use leaseflow_protocol::time::{Archiving, Scanning, Timeline};
-use leaseflow_protocol::{AfterImage, Space, Tenure, Value};
+use leaseflow_protocol::{AfterImage, Key, Space, Tenure};
 use tokio::time::{Instant, sleep};
 
 use super::progress::{insist, tell, unless_damaged};
 use crate::inbox::Standing;
-use crate::shell::{Shell, misfit};
+use crate::reads::scan_range::{RANGES_MAX, ScanRange};
+use crate::shell::Shell;
 
 /// Their replies are decoded by the thread that has the worker's sockets.
 const SHARDS_AT_ONCE: usize = 2;
@@ -81,29 +88,75 @@ async fn scan(shell: &Shell, archive: &Archive, duty: &Duty, shard: Shard) -> Re
     let left = Space::ALL.map(|space| (shard, space, None)).into();
     let mut scan = begun.unwrap_or(Scan { after, pages: Vec::new(), keys: 0, left });
     let rests = if is_urgent { URGENT_RESTS } else { ROUTINE_RESTS };
+    let ranges = RANGES_MAX / duty.shards.len().min(SHARDS_AT_ONCE);
+    // Those of the last space that is left.
+    let mut parts = VecDeque::new();
     loop {
-        let rests = if is_idle(shell, archive, timeline).await { 0 } else { rests };
-        let (due, mut unsent) = (Instant::now() + CHECKPOINT_INTERVAL, None);
+        let is_idle = is_idle(shell, archive, timeline).await;
+        let (rests, at_once) = if is_idle { (0, ranges) } else { (rests, 1) };
+        let due = Instant::now() + CHECKPOINT_INTERVAL;
         while let Some((_, space, cursor)) = scan.left.pop_if(|_| Instant::now() < due) {
-            let reading = read(shell, (shard, space, cursor), rests);
-            let (Page { replies, keys, next }, ()) =
-                try_join(reading, upload(archive, timeline, unsent.take())).await?;
-            scan.left.extend(next.map(|cursor| (shard, space, Some(cursor))));
-            if keys > 0 {
-                let number = rand::random();
-                unsent = Some((Name::Page(after, number), replies));
-                scan.pages.push(number);
-                scan.keys += keys;
+            // One page shows whether it is worth splitting.
+            let due = if parts.is_empty() { Instant::now() } else { due };
+            if parts.len() <= 1 {
+                let whole = ScanRange::to_end(shard, Key::new(space, ""), cursor);
+                let range = parts.pop_front().map_or(whole, |part: Part| part.range);
+                let part = |range| Part { range, pages: Vec::new(), keys: 0 };
+                parts.extend(range.split(shell.store.as_ref(), at_once).into_iter().map(part));
+            }
+            let copy = |part| copy(shell, archive, duty, part, rests, due);
+            all_or_first_error(parts.iter_mut().take(at_once).map(copy)).await?;
+            while let Some(Part { range, pages, keys }) = parts.front_mut() {
+                scan.pages.append(pages);
+                scan.keys += mem::take(keys);
+                if let Some(cursor) = range.next.clone() {
+                    scan.left.push((shard, space, cursor));
+                    break;
+                }
+                parts.pop_front();
             }
         }
-        upload(archive, timeline, unsent).await?;
-        let scanned = Scanned { is_whole: scan.left.is_empty(), keys: scan.keys };
+        let keys = parts.iter().fold(scan.keys, |keys, part| keys + part.keys);
+        let scanned = Scanned { is_whole: scan.left.is_empty(), keys };
         archive
             .put(timeline, if scanned.is_whole { whole } else { partial }, [scan.clone()])
             .await?;
         tell(shell, ArchiveRequest::Scanned { timeline, after, shard, scanned }).await;
         if scanned.is_whole {
             return Ok(());
+        }
+    }
+}
+
+/// A range, and what has been uploaded from it but is not listed yet.
+struct Part {
+    range: ScanRange,
+    pages: Vec<u64>,
+    keys: u64,
+}
+
+/// Uploads a page of `part`, and more until it ends or a checkpoint is `due`.
+async fn copy(
+    shell: &Shell,
+    archive: &Archive,
+    duty: &Duty,
+    part: &mut Part,
+    rests: u32,
+    due: Instant,
+) -> Result<(), Error> {
+    let mut unsent = None;
+    loop {
+        let reading = read(shell, &mut part.range, rests);
+        let (Page { replies, keys }, ()) =
+            try_join(reading, upload(archive, duty.timeline, unsent.take())).await?;
+        if keys > 0 {
+            let number = rand::random();
+            unsent = Some((Name::Page(duty.scanning.after, number), replies));
+            part.pages.push(number);
+            part.keys += keys;
+        }
+        if part.range.next.is_none() || Instant::now() >= due {
+            return upload(archive, duty.timeline, unsent).await;
         }
     }
 }
@@ -129,34 +182,25 @@ struct Page {
     replies: Vec<Vec<AfterImage>>,
     /// How many of those have values.
     keys: u64,
-    next: Option<Value>,
 }
 
-async fn read(
-    shell: &Shell,
-    (shard, space, next): (Shard, Space, Option<Value>),
-    rests: u32,
-) -> Result<Page, Error> {
-    let (mut page, mut bytes) = (Page { replies: Vec::new(), keys: 0, next }, 0);
+async fn read(shell: &Shell, range: &mut ScanRange, rests: u32) -> Result<Page, Error> {
+    let (mut page, mut bytes) = (Page { replies: Vec::new(), keys: 0 }, 0);
     // However slow it is, it must be seen to get on.
     let due = Instant::now() + 2 * CHECKPOINT_INTERVAL;
     loop {
-        let scan = RecordRequest::Scan { space, prefix: String::new(), cursor: page.next };
         let began = Instant::now();
-        let Reply::Page { images, cursor } = shell.ask_store(Request::Records(shard, scan)).await
-        else {
-            return Err(Error::Unavailable(misfit().message));
-        };
+        let images = range.read(shell.store.as_ref()).await;
+        let images = images.map_err(|problem| Error::Unavailable(problem.message))?;
         for AfterImage { key, record } in &images {
             bytes += key.encoded().len() + record.value_bytes();
             page.keys += u64::from(record.value.is_some());
         }
         page.replies.push(images);
-        page.next = cursor;
-        if page.next.is_some() && rests > 0 {
+        if range.next.is_some() && rests > 0 {
             sleep(REST_MAX.min(began.elapsed() * rests)).await;
         }
-        if page.next.is_none() || bytes >= PAGE_BYTES || Instant::now() >= due {
+        if range.next.is_none() || bytes >= PAGE_BYTES || Instant::now() >= due {
             return Ok(page);
         }
     }

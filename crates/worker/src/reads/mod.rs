@@ -6,6 +6,7 @@ pub(crate) mod listing;
 pub(crate) mod loaded;
 pub(crate) mod outage;
 pub(crate) mod records;
+pub(crate) mod scan_range;
 pub(crate) mod snapshot;
 mod turns;
 

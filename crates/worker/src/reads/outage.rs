@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
+use leaseflow_protocol::Value;
 use leaseflow_protocol::store::{Layout, PendingReply, Request, Store};
 use tokio::sync::watch;
 
@@ -48,6 +49,14 @@ impl Watched {
 impl Store for Watched {
     fn layout(&self) -> &Layout {
         self.store.layout()
+    }
+
+    fn slot_of_cursor(&self, cursor: &Value) -> Option<usize> {
+        self.store.slot_of_cursor(cursor)
+    }
+
+    fn cursor_of_slot(&self, slot: usize) -> Option<Value> {
+        self.store.cursor_of_slot(slot)
     }
 
     fn call(&self, request: Request) -> PendingReply {

@@ -8,22 +8,24 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::{self, BoxFuture, Shared};
-use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 use leaseflow_engine::{Split, Walk};
 use leaseflow_protocol::access::TokenList;
 use leaseflow_protocol::feed::Share;
 use leaseflow_protocol::membership::{DeploymentId, SnapshotStatus, View};
 use leaseflow_protocol::request::{Code, Problem};
-use leaseflow_protocol::store::{MetaRequest, RecordRequest, Reply, Request, Shard, Store};
+use leaseflow_protocol::store::{MetaRequest, Reply, Request, Shard, Store};
 use leaseflow_protocol::{AfterImage, Key, Record, SnapshotEpoch, Space, Value};
-use tokio::sync::{OwnedSemaphorePermit, watch};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::admin::deployments;
 use crate::reads::catching_up::catch_up;
 use crate::reads::outage::Watched;
 use crate::reads::records;
+use crate::reads::scan_range::{RANGES_MAX, ScanRange};
 use crate::shell::{Shell, ask, current_view, misfit};
+use crate::stats::sample::Sample;
 
 const ENTRY_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Well within the time that the membership service holds a snapshot for.
@@ -33,8 +35,10 @@ const IDLE_STALLED: Duration = Duration::from_secs(5);
 /// And after this long even if none does.
 const IDLE_MAX: Duration = Duration::from_secs(600);
 pub(crate) const OUTAGE_MAX: Duration = Duration::from_secs(30);
-/// Each has one page on its way, of about a mebibyte at most.
-const SHARDS_AT_ONCE_MAX: usize = 16;
+/// Each is a reply to a scan, of about a mebibyte at most.
+const REPLIES_AT_ONCE_MAX: usize = 16;
+/// A worker with more requests a second than this reads one page of a shard at a time.
+const QUIET_RATE_MAX: f64 = 100.0;
 /// Pages of collections in one round of reads, which usually come to half a mebibyte.
 const PAGES_AT_ONCE_MAX: usize = 256;
 
@@ -66,6 +70,7 @@ pub(crate) struct Snapshot {
     standing: watch::Receiver<SnapshotStatus>,
     /// Since when it has been waiting for its client, rather than for the store.
     idle_since: watch::Sender<Option<Instant>>,
+    sample: watch::Receiver<Option<Arc<Sample>>>,
 }
 
 impl Snapshot {
@@ -85,10 +90,10 @@ impl Snapshot {
             }
         };
         let store = Arc::new(Watched::new(shell.store.clone()));
-        let target = store.clone();
+        let (target, share, sample) = (store.clone(), reader.share, shell.sample.subscribe());
         let write_back = async move { catch_up(&shell, target.as_ref()).await.map(drop) };
         let write_back = write_back.boxed().shared();
-        Ok(Arc::new(Self { store, share: reader.share, write_back, epoch, standing, idle_since }))
+        Ok(Arc::new(Self { store, share, write_back, epoch, standing, idle_since, sample }))
     }
 
     /// Waits until it can be read. The caller bounds the wait, and may leave it to the scan.
@@ -116,14 +121,18 @@ impl Snapshot {
         if let Reply::Tokens(tokens) = reply { Ok(tokens) } else { Err(misfit()) }
     }
 
-    /// Every key that begins with `prefix`, and had a value. A shard's next page is read only
+    /// Every key that begins with `prefix`, and had a value. A range's next page is read only
     /// when its last has been taken.
     pub(crate) fn scan(self: Arc<Self>, prefix: Key) -> impl Stream<Item = Result<Pairs, Problem>> {
         let (shards, share) = (self.store.layout().shards(), self.share);
-        let shards =
-            shards.filter(move |shard| share.is_none_or(|it| it.has_number(shard.0.into())));
-        let pages_of = move |shard| self.clone().scan_shard(shard, prefix.clone()).boxed();
-        stream::iter(shards).flat_map_unordered(SHARDS_AT_ONCE_MAX, pages_of)
+        let is_own = |shard: &Shard| share.is_none_or(|it| it.has_number(shard.0.into()));
+        let shards = Vec::from_iter(shards.filter(is_own));
+        let ranges = (REPLIES_AT_ONCE_MAX / shards.len().max(1)).clamp(1, RANGES_MAX);
+        let pages_of = move |shard| {
+            let whole = ScanRange::to_end(shard, prefix.clone(), None);
+            self.clone().scan_shard(whole, ranges).try_flatten_stream().boxed()
+        };
+        stream::iter(shards).flat_map_unordered(REPLIES_AT_ONCE_MAX, pages_of)
     }
 
     /// The same for users' keys, with the leaves of their collections under those keys' names.
@@ -173,17 +182,36 @@ impl Snapshot {
         })
     }
 
-    fn scan_shard(
+    async fn scan_shard(
         self: Arc<Self>,
-        shard: Shard,
-        prefix: Key,
+        mut whole: ScanRange,
+        ranges: usize,
+    ) -> Result<impl Stream<Item = Result<Pairs, Problem>>, Problem> {
+        let first = self.unless_down(self.page(&mut whole)).await?;
+        let (ranges, turn) = (whole.split(&*self.store, ranges), Arc::new(Mutex::new(())));
+        let pages_of = move |range| self.clone().scan_range(range, turn.clone()).boxed();
+        Ok(stream::iter([Ok(first)]).chain(stream::select_all(ranges.into_iter().map(pages_of))))
+    }
+
+    fn scan_range(
+        self: Arc<Self>,
+        range: ScanRange,
+        turn: Arc<Mutex<()>>,
     ) -> impl Stream<Item = Result<Pairs, Problem>> {
-        stream::try_unfold((self, prefix, Some(None)), move |(snapshot, prefix, next)| async move {
-            let Some(cursor) = next else { return Ok(None) };
-            let (pairs, cursor) =
-                snapshot.unless_down(snapshot.page(shard, &prefix, cursor)).await?;
-            Ok(Some((pairs, (snapshot, prefix, cursor.map(Some)))))
+        stream::try_unfold((self, range, turn), |(snapshot, mut range, turn)| async move {
+            if range.next.is_none() {
+                return Ok(None);
+            }
+            let held = if snapshot.is_worker_quiet() { None } else { Some(turn.lock().await) };
+            let pairs = snapshot.unless_down(snapshot.page(&mut range)).await?;
+            drop(held);
+            Ok(Some((pairs, (snapshot, range, turn))))
         })
+    }
+
+    fn is_worker_quiet(&self) -> bool {
+        let rate = |it: &Sample| it.vitals.answers_per_second.max(it.vitals.runs_per_second);
+        self.sample.borrow().as_deref().is_some_and(|sample| rate(sample) <= QUIET_RATE_MAX)
     }
 
     /// Whether this worker has stopped holding it open, and so has given its permit back.
@@ -198,24 +226,15 @@ impl Snapshot {
         if view.has_snapshot_ended(self.epoch) { Err(lost()) } else { Ok(view) }
     }
 
-    async fn page(
-        &self,
-        shard: Shard,
-        prefix: &Key,
-        cursor: Option<Value>,
-    ) -> Result<(Pairs, Option<Value>), Problem> {
+    async fn page(&self, range: &mut ScanRange) -> Result<Pairs, Problem> {
         self.written_back().await?;
         // Only to fail early: it is `confirm` that decides.
         self.standing.has_changed().map_err(|_| lost())?;
-        let (space, prefix) = (prefix.space(), prefix.name().to_owned());
-        let request = Request::Records(shard, RecordRequest::Scan { space, prefix, cursor });
-        let Reply::Page { images, cursor } = ask(&*self.store, request).await else {
-            return Err(misfit());
-        };
+        let images = range.read(&*self.store).await?;
         let mut pairs = Pairs::with_capacity(images.len());
         for AfterImage { key, record } in images {
             let Some(value) = record.value_at(self.epoch) else { continue };
-            let value = match (space == Space::User).then(|| Split::decode(value)).flatten() {
+            let value = match (key.space() == Space::User).then(|| Split::decode(value)).flatten() {
                 Some(split) => {
                     let value_of = |escrow: Record| escrow.value_at(self.epoch).cloned();
                     records::total(&*self.store, (key.name(), &split), value_of).await?
@@ -224,7 +243,7 @@ impl Snapshot {
             };
             pairs.push((key.name().to_owned(), value));
         }
-        Ok((pairs, cursor))
+        Ok(pairs)
     }
 
     async fn unless_down<T>(

@@ -5,6 +5,7 @@ mod copies;
 mod ends;
 mod feed;
 mod lab;
+mod long_scans;
 mod parts;
 mod releases;
 mod reloads;
