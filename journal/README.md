@@ -34,6 +34,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [Other shapes of work](shapes.md): hot sets, keys found by reading, wide reads and large values
 - [A consistent cut](consistent-cut.md), without stopping commits
 - [The archive](archive.md): any second, with no pause
+- [Restoring through workers](restoring-through-workers.md)
 - [Checking the archive](archive-audits.md), and giving it one writer
 - [Half of a transaction](half-transactions.md): keeping the layers right after the store goes back
 - [A standby](standby.md): a restore that keeps following
@@ -71,7 +72,8 @@ Older entries use older words, which [one entry](words.md) translates.
 - [Generations](generations.md): rows that are written once, kept apart
 - [Generations at size](generations-at-size.md): what 125 million keys on a node showed
 - [Filters that shrink](shrinking-filters.md): too little memory is a slope
-- [Listing keys by prefix](listing-keys.md)
+- [Listing keys by prefix](listing-keys.md), and [long scans](long-scans.md)
+- [Importing a collection](importing-collections.md)
 - [PostgreSQL as the store](postgresql-store.md)
 - [Upgrading in place, and one node at a time](upgrades.md)
 - [What a rolling upgrade costs, and checking one from outside](rolling-upgrades.md)

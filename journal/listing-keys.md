@@ -59,6 +59,23 @@ The rest showed no gain, and was dropped. At 15,000 a second or less, from one c
 One page that the store never answered then held up all of that worker's listings, for as long as its caller cared to wait. So a turn lasts a second at most.
 And four listings that waited for a record group kept out `deployments` and `upgrade status`, which need none. Those now have a limit of their own.
 
+## Long pages
+
+Listings ran at 10,000 to 17,000 keys a second, and `each` followed them. A page of 1,000 opens a cursor in each of 1,024 slots, and is read twice to see whether a key in it is about to expire. So nearly all of its cost is fixed.
+
+| Option | Verdict |
+|---|---|
+| `each` takes its names from a scan | Its bookmarks and its witness rest on the order of names, and listings would be no faster. |
+| A worker reads ahead, and keeps the names | A cursor is only a name. Names that were read for one listing could be given to a later one, which must not miss a write from before its own first page. |
+| Read a page once | It halves the cost at best, and needs a new reply from both stores. |
+| Raise `limit` for everybody | The last release refuses over 1,000, so every client would have to try, and fall back. |
+| **A page offers `nextLimit`** | Chosen. It does so from version 26, when every worker takes it. No rule on expiry or on journals changed. |
+
+A page of 20,000 ends at a mebibyte of names, for slow links. A shard is now asked for its even share and the usual spread of that, and not for twice its share.
+
+`each` takes pages of at most half of what it has listed, since a stop goes back to the start of a page. Its default stays at 256 in flight.
+On a busy machine 256, 1,024 and 4,096 gave 40,000, 57,000 and 71,000 a second, in one run each. But the longer queue would be in front of payments, and slow workflows would run out of time in it.
+
 ## Left open
 
 The line still grows with the number of workers that are asked. Under load one listing got only 4 to 24 pages a second, even among 5,000 keys, probably because each page sorts its group's write buffer. Pages are [now read off the path that applies entries](generations.md#listings-and-the-log-that-is-kept-for-a-snapshot).

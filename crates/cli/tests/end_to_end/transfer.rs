@@ -82,6 +82,21 @@ async fn a_file_from_windows_or_a_database_imports_as_a_clean_one_does() {
 }
 
 #[tokio::test]
+async fn shuffled_entries_are_imported_up_to_a_bad_line_and_the_later_of_two_wins() {
+    let cluster = TestCluster::start().await;
+    let entry =
+        |line: u64| json!({"key": "ledger", "sortKey": [line * 7919 % 3001], "value": line});
+    let input = String::from_iter((0..9000).map(|line| format!("{}\n", entry(line))));
+    let input = format!("{input}bad\n{}\n", entry(9000));
+    cluster.worker(0).command_with_input(&["import", "-"], &input).fails_saying("line 9001");
+    let exported = cluster.worker(1).command(&["export"]).succeeds();
+    let parse = |line| serde_json::from_str::<serde_json::Value>(line).unwrap();
+    let mut entries = Vec::from_iter(exported.lines().map(parse));
+    entries.sort_by_key(|entry| entry["value"].as_u64());
+    assert!(entries.into_iter().eq((9000 - 3001..9000).map(entry)));
+}
+
+#[tokio::test]
 async fn of_two_lines_with_one_key_the_later_wins() {
     let test = TestCluster::start().await;
     let lines: String = (0..60_000).map(|n| line(&format!("key-{}", n % 3000), n)).collect();

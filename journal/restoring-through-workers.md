@@ -1,0 +1,33 @@
+# Restoring through workers
+
+Two billion keys and 20 minutes at the peak are 254 GB in 790,000 objects. The command fetched them twice, once to check and once to load, and sent them on uncompressed.
+On a link of 2 Gbit/s that is about an hour, by arithmetic. The goal is 15 minutes.
+
+| Option | Verdict |
+|---|---|
+| Use a standby, whose workers do the reading | It cannot stop at a time, checks nothing first, and its promotion stops the old cluster. |
+| Several commands, each with a share | The queues' links need one process that sees every part, in order. |
+| **The command names a part, and a worker checks or loads it** | Chosen. Only the queues' writes come back. It was first built in `8ab412e4`, before cuts came in pieces. |
+
+The steps of a load did not change. A worker writes a part through the function that takes a batch, so the rules on abandoned, late and repeated batches hold for parts too.
+
+## Why the command can still read
+
+We meant to delete that. But a worker may be of the last release, or the archive may be a copy on the operator's own machine, and both work today.
+The command's batches also have the congestion window that slow links need, and a backup file needs them anyway. So a part that a worker fails at is read by the command, with the same `Archive::pieces`.
+
+| Danger | Rule |
+|---|---|
+| A worker dies amid a part | The command loads that part again. A write has its version, so a repeat changes nothing. |
+| The URL names another copy on the worker's machine | The order has the date of the last cut, and the worker compares it before its first part. |
+| A proxy answers 200 with a page of its own | The report repeats the part's name. |
+| The command is killed | A worker sees it hang up within half a second, and stops. Once the cluster is open, the store turns a late write away. |
+| A frozen worker holds up the parts behind its own | It is left alone for ten times as long as its failure took. `8ab412e4` dropped a worker for good after three failures, so one stall of the store would have sent all the rest through the command. |
+
+Parts are admitted by their size, which the check finds. A fixed number would be too many cuts at the peak, or too few of a quiet day's 172,800. Each goes to the worker that has the least in hand.
+They do not pass through the congestion window. That halves at any call over 2.5 s, and one cut at the peak may take longer.
+
+## What is left
+
+- The queues' writes still cross the command's link. An archive that is mostly events gains little.
+- Each batch asks the membership service whether the load goes on. That is about 1,000 views a second at 5 million keys a second, half of what it was.
