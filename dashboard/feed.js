@@ -5,6 +5,8 @@ import { call } from "./api.js";
 
 const INTERVAL_MS = 1000;
 const PAUSE_MS_MIN = 250;
+/** After this long with no answer, the last figures no longer pass for live. */
+const LATE_MS = 3000;
 const HISTORY_MS = 300_000;
 const MOVES_MAX = 50;
 
@@ -28,7 +30,12 @@ export async function follow(onChange) {
   for (;;) {
     const started = performance.now();
     if (!document.hidden) {
+      const late = setTimeout(() => {
+        if (feed.overview) feed.problem ??= `the worker at ${location.host} has not answered yet`;
+        onChange();
+      }, LATE_MS);
       const { status, body } = await call("GET", "v1/overview", { expected: "gathered_by" });
+      clearTimeout(late);
       feed.isForbidden = status === 403;
       feed.problem = status === 200 || feed.isForbidden ? undefined : body.message;
       if (status === 200) take(body);

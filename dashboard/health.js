@@ -69,7 +69,7 @@ export function clusterState(feed) {
   const activity = healingOf(stores)?.activity;
   if (activity === "stuck") return ["bad", "The store cannot heal"];
   if (activity === "healing") return ["warn", "The store is healing"];
-  if (troubled > 0) return ["warn", `${plural(troubled, "node")} not ready`];
+  if (troubled > 0) return ["warn", `${plural(troubled + gone, "node")} not ready`];
   if (gone > 0) return ["warn", `${plural(gone, "worker")} gone`];
   const links = brokenLinks(workers).length;
   if (links > 0) return ["warn", `${plural(links, "link")} broken`];

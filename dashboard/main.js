@@ -39,8 +39,8 @@ const find = (selector) => document.querySelector(selector);
 let page;
 
 function navigate() {
-  const { pathname, searchParams } = new URL(location.hash.replace(/^#\/*/, "/"), location.origin);
-  page = PAGES.get(pathname.slice(1)) ?? overview;
+  const [, path, query] = /^#?\/*([^?]*)(.*)/s.exec(location.hash);
+  page = PAGES.get(path) ?? overview;
   document.title = `${page.title} · Leaseflow`;
   find("h1").textContent = page.title;
   find("#purpose").textContent = page.purpose;
@@ -48,7 +48,7 @@ function navigate() {
     find("nav"),
     [...PAGES].map(([path, each]) => navigationLink(path, each)),
   );
-  find("#page").replaceChildren(page.open?.(searchParams) ?? "");
+  find("#page").replaceChildren(page.open?.(new URLSearchParams(query)) ?? "");
   find("#page").classList.toggle("live", "draw" in page);
   refresh();
 }

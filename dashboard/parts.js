@@ -65,8 +65,10 @@ export function form(layout, action, submit, ...fields) {
   const button = element("button.primary", action);
   const onsubmit = async (event) => {
     event.preventDefault();
+    const hadFocus = document.activeElement === button;
     button.disabled = true;
     await submit().finally(() => (button.disabled = false));
+    if (hadFocus && document.activeElement === document.body) button.focus();
   };
   return element(`form.padded.${layout}`, { onsubmit }, fields, element("div", button));
 }

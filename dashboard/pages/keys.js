@@ -15,7 +15,7 @@ const ENTRIES_SHOWN = 20;
 export function open(parameters) {
   const chosen = parameters.get("key");
   const prefix = element("input", {
-    value: chosen ?? "",
+    value: parameters.get("prefix") ?? chosen ?? "",
     spellcheck: false,
     placeholder: "Empty for all keys",
   });
@@ -34,22 +34,36 @@ export function open(parameters) {
   );
 }
 
+/** Puts these in the address, so that a reload or a link shows the same. @param {Record<string, string>} members */
+function keepInAddress(members) {
+  const kept = Object.fromEntries(new URLSearchParams(location.hash.replace(/^[^?]*/, "")));
+  history.replaceState(null, "", `#/keys?${new URLSearchParams({ ...kept, ...members })}`);
+}
+
 async function list(names, prefix, start, choose) {
+  if (prefix !== "" || location.hash.includes("?")) keepInAddress({ prefix });
   const path = `v1/keys?${new URLSearchParams({ prefix, start })}`;
   const { status, body } = await call("GET", path, { expected: "keys" });
   const add = (child) => names.appendChild(element("li", child));
-  if (status !== 200) return add(padded(notice("bad", body.message)));
+  const offerMore = (from, ...news) => {
+    const onclick = () => (more.remove(), list(names, prefix, from, choose));
+    const more = add([news, element("button", { onclick }, "Show more")]);
+  };
+  if (status !== 200) {
+    const failure = padded(notice("bad", body.message));
+    return start === "" ? add(failure) : offerMore(start, failure);
+  }
   for (const key of body.keys) {
     const onclick = ({ currentTarget }) => {
       names.querySelector("[aria-current]")?.removeAttribute("aria-current");
       currentTarget.setAttribute("aria-current", "true");
+      keepInAddress({ prefix, key });
       choose(key);
     };
     add(element("button", { onclick }, key === "" ? hint("the empty key") : code(key)));
   }
   if (body.next !== null) {
-    const onclick = () => (more.remove(), list(names, prefix, body.next, choose));
-    const more = add(element("button", { onclick }, "Show more"));
+    offerMore(body.next);
   } else if (!names.hasChildNodes()) {
     add(empty("No key begins with that."));
   }

@@ -8,7 +8,8 @@ export const title = "Outcomes";
 export const purpose = "What became of a request. Asking runs nothing.";
 export const icon = "M11 4a7 7 0 1 0 0 14 7 7 0 0 0 0-14zM21 21l-5-5M8 11l2 2 4-4";
 
-export const ID_PATTERN = "[!-~]{1,256}";
+/** Spaces around an id come with pasting, and are left out. */
+export const ID_PATTERN = " *[!-~]{1,256} *";
 
 export function open(parameters) {
   const value = parameters.get("id") ?? "";
@@ -16,7 +17,7 @@ export function open(parameters) {
   const found = element("div");
   const lookUp = async () => {
     found.replaceChildren();
-    found.replaceChildren(describe(await call("GET", target("outcomes", id.value))));
+    found.replaceChildren(describe(await call("GET", target("outcomes", id.value.trim()))));
   };
   const search = form("row", "Look up", lookUp, field("Id", id));
   if (value) queueMicrotask(() => search.requestSubmit());

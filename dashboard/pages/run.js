@@ -62,6 +62,7 @@ class RunPage {
     const earlier = unsettledRuns(currentToken()).find(isChosen);
     this.listUnsettled();
     if (earlier) this.fillIn(earlier);
+    if (status === 403) return this.askForName(this.last?.workflow ?? chosen ?? "");
     if (status !== 200) return this.problems.append(notice("bad", body.message));
     this.queries = body.queries;
     const label = (name) => (body.queries.includes(name) ? `${name} (query)` : name);
@@ -70,18 +71,25 @@ class RunPage {
     if (wanted !== null) this.choose(wanted);
   }
 
+  /** A token may run workflows that it may not list. @param {string} value */
+  askForName(value) {
+    const typed = element("input", { required: "", spellcheck: false, value });
+    this.workflow.replaceWith(typed);
+    this.workflow = typed;
+  }
+
   /** Chooses none if there is no such workflow. @param {string} name */
   choose(name) {
     this.workflow.value = name;
     this.problems.replaceChildren();
-    if (this.workflow.selectedIndex >= 0) return;
+    if (this.workflow.value === name) return;
     this.problems.append(notice("bad", ["No workflow called ", code(name), " is deployed."]));
   }
 
   /** @param {Run} run */
   fillIn(run) {
     [this.last, this.args.value, this.id.value] = [run, run.args, run.id];
-    if (this.workflow.length > 0) this.choose(run.workflow);
+    if (this.workflow.length !== 0) this.choose(run.workflow);
   }
 
   listUnsettled() {
@@ -107,7 +115,7 @@ class RunPage {
 
   /** What the form asks for. With no id, it takes that of the same request. @returns {Run} */
   read() {
-    const [workflow, args, id] = [this.workflow.value, this.args.value, this.id.value];
+    const [workflow, args, id] = [this.workflow.value, this.args.value, this.id.value.trim()];
     const request = requestOf({ workflow, args });
     const runs = [unsettledRuns(currentToken()), decidedRun(request) ?? []].flat();
     const known = id

@@ -130,6 +130,34 @@ pageTest("a name that a browser or a proxy would tidy is shown as itself", "keys
   await see(page, "Value", "two dots");
 });
 
+pageTest("a listing outlasts a page that fails, and a reload", "keys", async (page) => {
+  await page.getByLabel("Prefix").fill("list:");
+  await press(page, "List");
+  await see(page, "Names", "list:a0");
+  await page.route("**/v1/keys?*start=list*", (route) => route.abort(), { times: 1 });
+  await press(page, "Show more");
+  await see(page, "Names", "does not answer");
+  await press(page, "Show more");
+  await press(page, "list:c9");
+  await page.reload();
+  await see(page, "Value", "list:c9");
+  assert.equal(await page.getByLabel("Prefix").inputValue(), "list:");
+});
+
+pageTest("any address opens a page, and a pasted id may have spaces", "\\", async (page) => {
+  await see(page, "Commits", "/s");
+  await go(page, "Outcomes");
+  await page.getByLabel("Id").fill(" ride-7 ");
+  await press(page, "Look up");
+  await see(page, "Outcome", "aborted");
+});
+
+pageTest("figures that are late do not pass for live", "", async (page) => {
+  await see(page, "Commits", "/s");
+  await page.route("**/v1/overview", () => {});
+  await page.getByText("has not answered yet").waitFor();
+});
+
 pageTest("another API's 404 does not pass for an absent outcome", "outcomes", async (page) => {
   const json = { code: "not_found", message: "endpoint not found" };
   await page.route("**/v1/outcomes/*", (route) => route.fulfill({ status: 404, json }));

@@ -19,3 +19,8 @@ test("healing is announced unless there is nothing to say", () => {
   assert.deepEqual(notices(live("healing")), [["warn", "Healing: so."]]);
   assert.deepEqual(clusterState(live("stuck")), ["bad", "The store cannot heal"]);
 });
+
+test("the badge counts a worker that has gone beside a node that is down", () => {
+  const overview = { workers: [], departed: ["worker-1"], stores: [{ advice: [] }] };
+  assert.deepEqual(clusterState({ overview }), ["warn", "2 nodes not ready"]);
+});

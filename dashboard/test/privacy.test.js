@@ -98,6 +98,14 @@ const shown = async (page) =>
   (await page.locator("input, textarea").evaluateAll((all) => all.map((it) => it.value))) +
   page.url();
 
+test("a token that may only run a workflow can do so", async (t) => {
+  const page = await openAs(t, (await createToken("run:increment"))[1], "run");
+  await page.getByRole("textbox", { name: "Workflow" }).fill("increment");
+  await page.getByLabel("Arguments").fill('{"keys": ["by a run token"]}');
+  await press(page, "Run");
+  await see(page, "Answer", "committed");
+});
+
 const PARTINGS = {
   revoked: (_, name) => secured.operate("tokens", "revoke", name),
   forgotten: (page) => press(page, "Forget token"),
