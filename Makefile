@@ -8,7 +8,7 @@ PYTHON_READY := target/python/installed
 
 export PATH := $(PATH):$(or $(CARGO_HOME),$(HOME)/.cargo)/bin
 
-.PHONY: build optimized demo dist dist-test test test-rust test-typescript test-python test-go test-java test-chart program-for-tests planted promises audit setup
+.PHONY: build optimized demo dist dist-test quick test test-rust test-typescript test-python test-go test-java test-chart program-for-tests planted promises audit setup
 .NOTPARALLEL:
 
 ## Leaves the one program at target/release/leaseflow.
@@ -32,6 +32,10 @@ dist: $(if $(PROGRAM),,optimized)
 ## Installs each package somewhere clean, and follows the tutorial with it. Needs root.
 dist-test: dist
 	packaging/test
+
+## The tests of the crates that start no process. With ONLY=NAME, just those whose names have that.
+quick: setup
+	cargo test --locked --profile quick --tests $(addprefix -p leaseflow-,protocol machines engine promotion) $(ONLY)
 
 ## Formatting, lints and every test.
 test: test-rust test-typescript test-python test-go test-java test-chart
