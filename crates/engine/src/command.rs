@@ -2,7 +2,7 @@
 //!
 //! Clients' bytes are decoded only as an [`Operation`], so they cannot name any of the rest.
 
-use leaseflow_protocol::failure::is_traceparent;
+use leaseflow_protocol::failure::valid_traceparent;
 use leaseflow_protocol::request::{Mode, Operation};
 use leaseflow_protocol::{Id, Value};
 use serde::{Deserialize, Serialize};
@@ -99,7 +99,7 @@ impl Command {
         else {
             return None;
         };
-        is_traceparent(parent).then_some(parent)
+        valid_traceparent(parent)
     }
 
     /// Whether it waits for a query's result to change.

@@ -58,8 +58,37 @@ pub struct DeadLetter {
     pub value: Failure,
 }
 
-/// Whether this has the form of a `traceparent`. Nothing else that a caller sends is logged as one.
-pub fn is_traceparent(text: &str) -> bool {
+/// The four fields that begin a valid `traceparent`. A later version than 00 may have more, which
+/// are left out. Nothing else that a caller sends is logged as one.
+pub fn valid_traceparent(text: &str) -> Option<&str> {
+    let (known, more) = text.split_at_checked(55)?;
     let is_hex = |part: &str| part.bytes().all(|byte| matches!(byte, b'0'..=b'9' | b'a'..=b'f'));
-    text.split('-').map(str::len).eq([2, 32, 16, 2]) && text.split('-').all(is_hex)
+    let is_zero = |part: &str| part.bytes().all(|byte| byte == b'0');
+    let is_valid = known.split('-').map(str::len).eq([2, 32, 16, 2])
+        && known.split('-').all(is_hex)
+        && !known.split('-').skip(1).take(2).any(is_zero)
+        && !known.starts_with("ff")
+        && (more.is_empty() || more.starts_with('-') && !known.starts_with("00"));
+    is_valid.then_some(known)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_traceparent_is_judged_as_its_standard_says() {
+        let of = |version: &str, trace: &str, parent: &str| {
+            format!("{version}-{}-{}-01", trace.repeat(32), parent.repeat(16))
+        };
+        let (first, later) = (of("00", "a", "b"), of("01", "a", "b"));
+        assert_eq!(valid_traceparent(&first), Some(&*first));
+        assert_eq!(valid_traceparent(&format!("{later}-more")), Some(&*later));
+        let too_long = [first + "-more", later + "0"];
+        let others =
+            [of("ff", "a", "b"), of("00", "0", "b"), of("00", "a", "0"), of("00", "é", "b")];
+        for wrong in too_long.iter().chain(&others) {
+            assert_eq!(valid_traceparent(wrong), None, "{wrong}");
+        }
+    }
 }
