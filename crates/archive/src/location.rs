@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
@@ -49,13 +49,16 @@ pub(crate) fn connect(text: &str) -> Result<Place, Error> {
             let timeout = AmazonS3ConfigKey::Client(ClientConfigKey::Timeout);
             let untimed = builder.clone().with_config(timeout, "1day").build()?;
             let untimed = Arc::new(PrefixStore::new(untimed, prefix.clone()));
-            Ok(Place { untimed, ..Place::of(Arc::new(PrefixStore::new(builder.build()?, prefix))) })
+            let singly = builder.clone().with_disable_bulk_delete(true).build()?;
+            let singly = Arc::new(PrefixStore::new(singly, prefix.clone()));
+            let store = Arc::new(PrefixStore::new(builder.build()?, prefix));
+            Ok(Place { untimed, singly, ..Place::of(store) })
         }
         _ => Err(malformed()),
     }
 }
 
-fn s3(builder: AmazonS3Builder, bucket: &str) -> Result<AmazonS3Builder, Error> {
+pub(crate) fn s3(builder: AmazonS3Builder, bucket: &str) -> Result<AmazonS3Builder, Error> {
     use AmazonS3ConfigKey as Key;
     let credentials: [&[Key]; 5] = [
         &[Key::AccessKeyId, Key::SecretAccessKey],
@@ -73,6 +76,7 @@ fn s3(builder: AmazonS3Builder, bucket: &str) -> Result<AmazonS3Builder, Error> 
                 .to_owned(),
         ));
     }
+    check_values(&builder)?;
     // This fails only if it has been done.
     #[allow(deprecated, reason = "there is one provider of cryptography, ring")]
     drop(rustls::crypto::ring::default_provider().install_default());
@@ -81,12 +85,41 @@ fn s3(builder: AmazonS3Builder, bucket: &str) -> Result<AmazonS3Builder, Error> 
         retry_timeout: RETRY_TIMEOUT,
         ..RetryConfig::default()
     };
-    Ok(builder.with_bucket_name(bucket).with_retry(retry))
+    // A bucket with Object Lock takes no write without a checksum.
+    Ok(builder.with_bucket_name(bucket).with_retry(retry).with_checksum_algorithm(Checksum::SHA256))
+}
+
+/// The library would fail at the first request, and name no variable.
+fn check_values(builder: &AmazonS3Builder) -> Result<(), Error> {
+    use AmazonS3ConfigKey as Key;
+    for key in [Key::AccessKeyId, Key::SecretAccessKey, Key::Token, Key::Region, Key::Endpoint] {
+        if builder.get_config_value(&key).is_some_and(|it| it.contains(char::is_control)) {
+            let name = key.as_ref().to_uppercase();
+            return Err(Error::Refused(format!("{name} has a line break or the like; remove it")));
+        }
+    }
+    let is_url = |text: &str| Url::parse(text).is_ok_and(|it| it.scheme().starts_with("http"));
+    if builder.get_config_value(&Key::Endpoint).is_some_and(|it| !is_url(&it)) {
+        return Err(Error::Refused("AWS_ENDPOINT_URL must begin with https:// or http://".into()));
+    }
+    Ok(())
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_bad_variable_is_named() {
+        let complaint = |key: &str, endpoint: &str| {
+            let builder = AmazonS3Builder::new().with_secret_access_key("secret");
+            let builder = builder.with_access_key_id(key).with_endpoint(endpoint);
+            s3(builder, "bucket").err().map(|error| error.to_string())
+        };
+        assert_eq!(complaint("key", "http://127.0.0.1:1"), None);
+        assert!(complaint("key\n", "http://127.0.0.1:1").unwrap().contains("AWS_ACCESS_KEY_ID"));
+        assert!(complaint("key", "localhost:1").unwrap().contains("AWS_ENDPOINT_URL"));
+    }
 
     #[test]
     fn half_of_a_pair_of_credentials_is_refused() {

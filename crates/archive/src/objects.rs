@@ -270,7 +270,7 @@ impl Archive {
     }
 
     pub(crate) async fn delete_at(&self, path: Path) -> Result<(), Error> {
-        let store = self.store.clone();
+        let store = self.place.singly.clone();
         match self.place.threads.aside(async move { store.delete(&path).await }).await? {
             Err(object_store::Error::NotFound { .. }) => Ok(()),
             deleted => Ok(deleted?),
@@ -281,16 +281,22 @@ impl Archive {
     pub(crate) async fn delete_in(
         &self,
         folder: Path,
-        is_unwanted: impl Fn(&str) -> bool + Send + 'static,
+        is_unwanted: impl Fn(&str) -> bool + Clone + Send + Sync + 'static,
     ) -> Result<(), Error> {
-        let store = self.store.clone();
-        let delete = async move {
-            let paths = store.list(Some(&folder)).map_ok(|object| object.location);
-            let paths = paths
-                .try_filter(move |path| future::ready(path.filename().is_some_and(&is_unwanted)));
-            store.delete_stream(paths.boxed()).try_for_each(|_| future::ok(())).await
+        let delete_by = |store: &Arc<dyn ObjectStore>| {
+            let (store, folder, is_unwanted) = (store.clone(), folder.clone(), is_unwanted.clone());
+            self.place.threads.aside(async move {
+                let paths = store.list(Some(&folder)).map_ok(|object| object.location);
+                let paths = paths.try_filter(move |path| {
+                    future::ready(path.filename().is_some_and(&is_unwanted))
+                });
+                store.delete_stream(paths.boxed()).try_for_each(|_| future::ok(())).await
+            })
         };
-        Ok(self.place.threads.aside(delete).await??)
+        match delete_by(&self.store).await? {
+            Ok(()) => Ok(()),
+            Err(_) => Ok(delete_by(&self.place.singly).await??),
+        }
     }
 }
 

@@ -36,6 +36,8 @@ pub(crate) struct Place {
     pub(crate) store: Arc<dyn ObjectStore>,
     /// The same with no such limit, for objects of any size.
     pub(crate) untimed: Arc<dyn ObjectStore>,
+    /// The same, deleting with a request for each object. Some servers have no other way.
+    pub(crate) singly: Arc<dyn ObjectStore>,
     pub(crate) folder: Option<PathBuf>,
     /// They make every call to it.
     pub(crate) threads: Threads,
@@ -102,6 +104,7 @@ impl Place {
         let upload_seconds = SILENCE_MAX.as_secs().into();
         Self {
             untimed: store.clone(),
+            singly: store.clone(),
             store,
             folder: None,
             threads: Threads::default(),

@@ -33,14 +33,15 @@ pub(crate) struct Uploads {
     opened: Mutex<Option<Timeline>>,
     warned: Mutex<Option<Instant>>,
     pub(crate) failures: Counter,
+    pub(crate) gaps_found: Counter,
     /// The whole archive's, if this is the worker that keeps it.
     pub(crate) status: Mutex<Option<Status>>,
 }
 
 impl Uploads {
     pub(crate) fn new(store: Arc<dyn Store>, is_drill: bool) -> Self {
-        let (reached, inherited, opened, warned, failures, status) = Default::default();
-        Self { store, is_drill, reached, inherited, opened, warned, failures, status }
+        let (reached, inherited, opened, warned, failures, gaps_found, status) = Default::default();
+        Self { store, is_drill, reached, inherited, opened, warned, failures, gaps_found, status }
     }
 
     /// The URL of the last archive that this worker has used, in any incarnation of its store.

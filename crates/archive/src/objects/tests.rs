@@ -64,7 +64,6 @@ async fn no_base_is_written_to_a_server_that_takes_every_conditional_put() {
     let server = AmazonS3Builder::new()
         .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
         .with_allow_http(true)
-        .with_bucket_name("bucket")
         .with_access_key_id("tester")
         .with_secret_access_key("only-for-tests");
     std::thread::spawn(move || {
@@ -75,13 +74,16 @@ async fn no_base_is_written_to_a_server_that_takes_every_conditional_put() {
         }
     });
     // Only conditional puts go to that server.
-    let store = Arc::new(server.build().unwrap());
+    let store = Arc::new(crate::location::s3(server, "bucket").unwrap().build().unwrap());
     let archive = Archive { store, ..Archive::at(Place::of(Arc::new(InMemory::new())), "", "") };
     archive.put_identity(Default::default()).await.unwrap();
     let base = Base { after: Tick(1), good_from: Tick(2), good_from_ms: 0, pages: vec![], keys: 0 };
     let refusal = archive.put_base(Timeline(1), base).await.unwrap_err();
     assert!(refusal.to_string().contains("ignores If-None-Match"), "{refusal}");
-    assert!(requests.try_iter().all(|request| request.starts_with("PUT /bucket/probe ")));
+    for request in requests.try_iter() {
+        assert!(request.starts_with("PUT /bucket/probe "), "{request}");
+        assert!(request.contains("x-amz-checksum-sha256"), "{request}");
+    }
 }
 
 #[tokio::test]

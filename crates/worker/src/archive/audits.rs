@@ -21,6 +21,8 @@ use super::progress::tell;
 use crate::shell::Shell;
 
 const PAUSE_MIN: Duration = Duration::from_secs(2);
+/// A bucket bills each listing as it does a write.
+const BUCKET_PAUSE_MIN: Duration = Duration::from_secs(20);
 const NO_BASE: &str = "the archive has no base for that time";
 
 /// A long history must not delay the checks of what a restore most likely needs.
@@ -51,6 +53,7 @@ pub(super) fn holes(stretches: &[Stretch], earliest_ms: u64) -> Vec<Gap> {
 /// Has the store show a gap.
 pub(super) async fn report(shell: &Shell, timeline: Timeline, gap: Gap) {
     tracing::warn!("the archive has a gap: {}", gap.reason);
+    shell.uploads.gaps_found.inc();
     tell(shell, ArchiveRequest::Lost(timeline, gap)).await;
 }
 
@@ -89,7 +92,8 @@ impl<'a> Audit<'a> {
             let warn = |error: &Error| self.shell.uploads.warn("the archive is unchecked", error);
             let covered_ms = round.inspect_err(warn).unwrap_or(0);
             let pause_ms = covered_ms / if depth == Depth::Names { 1000 } else { 10 };
-            sleep(PAUSE_MIN.max(Duration::from_millis(pause_ms))).await;
+            let pause_min = if self.archive.is_folder() { PAUSE_MIN } else { BUCKET_PAUSE_MIN };
+            sleep(pause_min.max(Duration::from_millis(pause_ms))).await;
         }
     }
 

@@ -82,6 +82,7 @@ fn register_worker(registry: &mut Registry, shell: &Shell, Report { stats, gauge
 fn register_archive(registry: &mut Registry, shell: &Shell, report: &Report) {
     let (registry, uploads) = (registry.sub_registry_with_prefix("archive"), &shell.uploads);
     registry.register("failures", "Its uses of the archive that failed", uploads.failures.clone());
+    registry.register("gaps_found", "Losses that its checks found", uploads.gaps_found.clone());
     let mut gauge = |name, help, value: f64| registry.register(name, help, ConstGauge::new(value));
     gauge(
         "backlog_bytes",
