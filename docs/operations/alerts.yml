@@ -68,6 +68,14 @@ groups:
 
   - name: leaseflow-workers
     rules:
+      - alert: LeaseflowNoWorkerIsReady
+        expr: absent(leaseflow_ready == 1)
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: No worker serves, or none can be scraped.
+          action: Start the workers. If they run, their /readyz says what they wait for.
+
       - alert: LeaseflowWorkerIsDown
         expr: up{job="leaseflow-workers"} == 0 or leaseflow_ready == 0
         for: 5m
@@ -87,8 +95,8 @@ groups:
         expr: leaseflow_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: { severity: ticket }
         annotations:
-          summary: "The certificate of {{ $labels.instance }} expires within 30 days."
-          action: Run `leaseflow certs issue` for it again, and copy its folder over. It needs no restart.
+          summary: "The certificate of {{ $labels.instance }}, or its authority, expires within 30 days."
+          action: Run `leaseflow certs issue` for it again, and copy its folder over. It needs no restart. To replace an authority, see security.md.
 
       - alert: LeaseflowWorkerIsOverloaded
         expr: rate(leaseflow_overloaded_total[5m]) > 0
@@ -129,10 +137,12 @@ groups:
           action: Run `leaseflow archive status`. If the store has gone back, see archive.md before you start it again.
 
       - alert: LeaseflowArchiveHasAGap
-        expr: time() - leaseflow_archive_last_gap_timestamp_seconds < 3600
+        expr: |
+          time() - leaseflow_archive_last_gap_timestamp_seconds < 3600
+            or increase(leaseflow_archive_gaps_found_total[1h]) > 0
         labels: { severity: ticket }
         annotations:
-          summary: Some commits of the last hour may be missing from the archive and the feed.
+          summary: Within the last hour, some commits went missing from the archive and the feed, or were found to be missing.
           action: See `leaseflow archive status` for why. Readers of the feed must begin again with an export.
 
   - name: leaseflow-store

@@ -164,6 +164,26 @@ async fn a_connection_ends_when_its_certificate_expires() {
 }
 
 #[tokio::test]
+async fn a_nodes_expiry_is_its_authoritys_if_that_comes_first() {
+    let (authority, _dir) = authority();
+    let dir = issue(&authority, "a");
+    let (mut root, root_key) = (CertificateParams::default(), KeyPair::generate().unwrap());
+    root.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+    root.not_after = rcgen::date_time_ymd(2001, 1, 1);
+    let others = fs::read_to_string(authority.ca_file()).unwrap();
+    let authorities = others + &root.self_signed(&root_key).unwrap().pem();
+    fs::write(dir.join(AUTHORITIES_FILE), authorities).unwrap();
+    let end_of_root = root.not_after.unix_timestamp().try_into().ok();
+    assert!(node(&dir).expiry_seconds() > end_of_root);
+
+    let key = KeyPair::generate().unwrap();
+    let own = CertificateParams::new([NODE_NAME.to_owned()]).unwrap();
+    let own = own.signed_by(&key, &rcgen::Issuer::new(root, root_key)).unwrap();
+    fs::write(dir.join(NODE_FILE), own.pem() + &key.serialize_pem()).unwrap();
+    assert_eq!(node(&dir).expiry_seconds(), end_of_root);
+}
+
+#[tokio::test]
 async fn an_authority_is_replaced_with_no_moment_at_which_nodes_cannot_connect() {
     let (authority, dir) = authority();
     let [first, second] = ["a", "b"].map(|name| node(&issue(&authority, name)));

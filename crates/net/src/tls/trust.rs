@@ -38,7 +38,7 @@ pub(crate) struct Trust {
     /// Lets a caller in with no certificate.
     pub(crate) for_clients: Arc<ServerConfig>,
     pub(crate) for_dialing: Arc<ClientConfig>,
-    /// When the first of the node's certificates expires, in Unix seconds.
+    /// When the first of the node's certificates expires, or else its authority, in Unix seconds.
     pub(crate) expiry_seconds: Option<u64>,
     chain: Vec<CertificateDer<'static>>,
     roots: Arc<RootCertStore>,
@@ -75,7 +75,10 @@ impl Trust {
             for_peers: serving(verifier.clone(), key.clone()),
             for_clients: serving(lenient.map_err(Error::at(&authorities.path))?, key.clone()),
             for_dialing: Arc::new(dialing(roots.clone(), Some(key))),
-            expiry_seconds: first_expiry_seconds(&chain),
+            expiry_seconds: first_expiry_seconds(&chain)
+                .into_iter()
+                .chain(authority_expiry_seconds(&chain, authorities.authorities()?))
+                .min(),
             chain,
             roots,
             verifier,
@@ -155,6 +158,22 @@ pub(crate) fn key_hash(certificate: &CertificateDer<'_>) -> Result<[u8; 32], rus
 /// When the first certificate of `chain` to expire does so, in Unix seconds.
 pub(crate) fn first_expiry_seconds(chain: &[CertificateDer<'_>]) -> Option<u64> {
     chain.iter().filter_map(expiry_seconds).min()
+}
+
+/// When the last of the `authorities` that vouch for `chain` expires. Nodes ignore that, but other
+/// programs' clients do not.
+fn authority_expiry_seconds(
+    chain: &[CertificateDer<'_>],
+    authorities: Vec<CertificateDer<'static>>,
+) -> Option<u64> {
+    let (own, issuers) = chain.split_first()?;
+    let expiry_if_it_vouches = |authority: CertificateDer<'static>| {
+        let (expiry, mut roots) = (expiry_seconds(&authority), RootCertStore::empty());
+        roots.add(authority).ok()?;
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), provider());
+        verifier.build().ok()?.verify_client_cert(own, issuers, UnixTime::now()).ok().and(expiry)
+    };
+    authorities.into_iter().filter_map(expiry_if_it_vouches).max()
 }
 
 fn issued_seconds(certificate: &CertificateDer<'_>) -> Option<u64> {
