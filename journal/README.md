@@ -112,6 +112,7 @@ Older entries use older words, which [one entry](words.md) translates.
 
 - [The SDKs and the testbed](sdks.md)
 - [Clients behind a proxy](proxies.md)
+- [Names, authorities, buckets and alerts](outside-systems.md)
 - [Batching in the SDKs](sdk-batching.md)
 - [A client for Java](java.md)
 - [A Helm chart](helm.md)

@@ -10,6 +10,8 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"regexp"
 	"sort"
 	"strconv"
@@ -37,6 +39,18 @@ func TestTheWayToAWorker(t *testing.T) {
 		}
 		_, err := leaseflow.New(at("localhost:7400"))
 		equal(t, refusal(t, err), "bad_address")
+	})
+
+	t.Run("an address that is always slow to answer is waited for", func(t *testing.T) {
+		slow := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/v1/" {
+				time.Sleep(2500 * time.Millisecond)
+			}
+			target, _ := url.Parse(c.urls[0])
+			httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, r)
+		}))
+		t.Cleanup(slow.Close)
+		counts(t, 1, connect(t, at(slow.URL)), "slow-address")
 	})
 
 	t.Run("calls share one connection, and each gets its own answer", func(t *testing.T) {

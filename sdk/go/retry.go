@@ -147,6 +147,7 @@ func (c *Client) settle(ctx context.Context, r *request) (answer, error) {
 	routed, isRouted := c.routes.choose(r)
 	failures := map[*worker]string{}
 	var a answer
+	hasMetSilence := false
 	for {
 		if err := ctx.Err(); err == context.DeadlineExceeded {
 			return fail("timeout", "the deadline has passed", err)
@@ -212,7 +213,9 @@ func (c *Client) settle(ctx context.Context, r *request) (answer, error) {
 		if isOutOfTime {
 			cause = context.DeadlineExceeded
 		}
-		if (isOutOfTime || hasTriedAll) && !c.hasAnswered() {
+		// Silence does not show that an address is wrong.
+		hasMetSilence = hasMetSilence || a.Code == "timeout"
+		if (isOutOfTime || hasTriedAll && !hasMetSilence) && !c.hasAnswered() {
 			return fail("bad_address", unreachable(failures), cause)
 		} else if isOutOfTime {
 			return fail(a.Code, a.Message, cause)

@@ -11,13 +11,11 @@ package leaseflow
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"math"
-	"net"
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
@@ -30,8 +28,9 @@ import (
 )
 
 const (
-	greetingTimeout = 2 * time.Second
-	upgradePause    = time.Second
+	greetingTimeout    = 2 * time.Second
+	greetingTimeoutMax = 16 * time.Second
+	upgradePause       = time.Second
 	// idleTimeout is shorter than a worker's, so that it never closes a connection under us.
 	idleTimeout = time.Minute
 	// bodyBytesMax is more than any answer needs.
@@ -56,9 +55,11 @@ type worker struct {
 	hasAnswered atomic.Bool
 	connection  atomic.Pointer[connection]
 
-	mutex     sync.Mutex
-	greeting  *greeting
-	upgrading chan struct{}
+	mutex    sync.Mutex
+	greeting *greeting
+	// greetingPatience doubles after each silence, since a name may be slow to look up.
+	greetingPatience time.Duration
+	upgrading        chan struct{}
 	// retryAt is set while the last upgrade has failed: when to try another.
 	retryAt time.Time
 }
@@ -66,21 +67,6 @@ type worker struct {
 type greeting struct {
 	done    chan struct{}
 	failure answer
-}
-
-// newTransport speaks only HTTP/1.1, since it has a dialer of its own. HTTP/2 has no upgrades.
-func newTransport(caFile string, atStart *tls.Config) *http.Transport {
-	dialer := &net.Dialer{Timeout: timeoutDefault}
-	return &http.Transport{
-		DialContext: dialer.DialContext,
-		DialTLSContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-			// The cluster's authority may have been replaced since this client was made.
-			trust, _ := trusting(caFile)
-			return (&tls.Dialer{NetDialer: dialer, Config: or(trust, atStart)}).DialContext(ctx, network, address)
-		},
-		IdleConnTimeout:     idleTimeout,
-		MaxIdleConnsPerHost: 256,
-	}
 }
 
 func newWorker(life context.Context, address string, transport *http.Transport, file *tokenFile, config Config) (*worker, error) {
@@ -156,9 +142,10 @@ func (w *worker) greet() *greeting {
 	}
 	g := &greeting{done: make(chan struct{})}
 	w.greeting = g
+	patience := or(w.greetingPatience, greetingTimeout)
 	go func() {
 		defer close(g.done)
-		a, _, err := w.send(w.life, &request{verb: verbGreet}, greetingTimeout, greetingTimeout)
+		a, _, err := w.send(w.life, &request{verb: verbGreet}, patience, patience)
 		if err == nil && a.Status == "refused" {
 			w.hasAnswered.Store(true)
 		} else if err == nil {
@@ -170,6 +157,9 @@ func (w *worker) greet() *greeting {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
 		w.greeting = nil
+		if g.failure.Code == "timeout" {
+			w.greetingPatience = lesser(2*patience, greetingTimeoutMax)
+		}
 	}()
 	return g
 }

@@ -30,9 +30,9 @@ impl Remote {
     }
 
     pub(crate) async fn connect(&self) -> Result<Client> {
-        let client = Client::connect_with(&self.urls, &self.credentials).await?;
+        let client = Client::connect_within(&self.urls, &self.credentials, self.timeout()).await?;
         client.check_is_of_one_cluster().await?;
-        Ok(client.with_timeout(self.timeout()))
+        Ok(client)
     }
 
     /// A client for each URL, which asks that worker first.

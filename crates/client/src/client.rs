@@ -13,7 +13,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
 
-use crate::endpoint::Endpoint;
+use crate::endpoint::{CONNECT_TIMEOUT, Endpoint};
 use crate::pace::Pace;
 use crate::table::TIMEOUT_MAX;
 use crate::{
@@ -64,6 +64,24 @@ impl Client {
         let (index, open) = open_any(&connections).await?;
         connections[index] = open;
         Ok(Self::over(connections, index))
+    }
+
+    /// Like [`Client::connect_with`], but silence does not show that an address is wrong, and is
+    /// tried again for this long. Calls get the same timeout.
+    pub async fn connect_within(
+        urls: &[impl AsRef<str>],
+        credentials: &Credentials,
+        timeout: Duration,
+    ) -> Result<Self, Error> {
+        let start = Instant::now();
+        loop {
+            let attempt = Instant::now();
+            match Self::connect_with(urls, credentials).await {
+                Err(Error::Address(_))
+                    if attempt.elapsed() >= CONNECT_TIMEOUT && start.elapsed() < timeout => {}
+                connected => return Ok(connected?.with_timeout(timeout)),
+            }
+        }
     }
 
     /// One that asks the worker at `index` first.

@@ -2,6 +2,7 @@
 
 use std::future::pending;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::maybe_done;
@@ -9,6 +10,7 @@ use leaseflow_net::lines::MARKED_JSON_LINES;
 use leaseflow_protocol::admin::TARGET_HEADER;
 use leaseflow_protocol::batch;
 use leaseflow_protocol::sign_on::{Exchange, Exchanged};
+use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use reqwest::header::HeaderValue;
 use reqwest::{Method, RequestBuilder, Response, StatusCode, Upgraded, Url, header};
 use serde::Deserialize;
@@ -17,7 +19,7 @@ use tokio::time::sleep;
 use crate::token_file::READ_INTERVAL;
 use crate::{Answer, Code, Credentials, Error, Problem, TokenFile};
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Longer than a worker waits for an issuer.
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(8);
 /// A path up to this long is in `Accept` too, for a proxy that drops the headers that it does not know.
@@ -73,6 +75,18 @@ pub(crate) enum Failure {
     Unknown(Problem),
 }
 
+/// A lookup outlasts the attempt that began it, so a slow one serves the next attempt.
+struct SharedLookups;
+
+impl Resolve for SharedLookups {
+    fn resolve(&self, name: Name) -> Resolving {
+        Box::pin(async move {
+            let found = leaseflow_net::names::resolve(name.as_str(), 0).await?;
+            Ok(Box::new(found.into_iter()) as Addrs)
+        })
+    }
+}
+
 impl Endpoint {
     pub(crate) fn new(url: &str, credentials: &Credentials) -> Result<Self, Error> {
         let url = Url::parse(url)
@@ -83,7 +97,8 @@ impl Endpoint {
                     "{url:?} is not a worker's URL, such as http://127.0.0.1:7400"
                 ))
             })?;
-        let http = credentials.http(url.as_str())?.connect_timeout(CONNECT_TIMEOUT).build();
+        let http = credentials.http(url.as_str())?.connect_timeout(CONNECT_TIMEOUT);
+        let http = http.dns_resolver(Arc::new(SharedLookups)).build();
         let token_file = credentials.token_file.clone().filter(|_| url.scheme() == "https");
         Ok(Self {
             url,

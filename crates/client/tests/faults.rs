@@ -306,6 +306,24 @@ async fn a_wrong_address_says_what_is_wrong() {
 }
 
 #[tokio::test]
+async fn an_address_that_is_silent_at_first_is_tried_again() {
+    let worker = Puppet::new().await;
+    let answering_late = async {
+        let mut unanswered = worker.respond("").await;
+        drop(unanswered.read_u8().await);
+        let mut lines = Vec::new();
+        loop {
+            lines.push(worker.accept().await);
+        }
+    };
+    let (urls, credentials) = ([&worker.url], Default::default());
+    tokio::select! {
+        connected = Client::connect_within(&urls, &credentials, LONG) => drop(connected.unwrap()),
+        never = answering_late => never,
+    }
+}
+
+#[tokio::test]
 async fn a_worker_that_freezes_within_an_answer_is_given_up() {
     let worker = Puppet::new().await;
     let (client, _line) = worker.client(&[]).await;

@@ -23,6 +23,8 @@ from ._json import from_json
 BODY_BYTES_MAX = 8 << 20
 # Shorter than a worker keeps an idle connection, so that it never closes one under us.
 IDLE_TIMEOUT_S = 60
+# How long one of a name's addresses has to itself, since it may be of a machine that is dead.
+HEAD_START_S = 0.25
 # How a worker's message ends if what is read is absent. Many other APIs have the same code.
 ABSENT_ENDINGS = {"value": " has no value", "outcome": " has no outcome yet"}
 # A name in which no proxy finds anything to tidy.
@@ -198,7 +200,7 @@ async def _connect(
 ) -> tuple[asyncio.Transport, Link]:
     connect = asyncio.get_running_loop().create_connection
     try:
-        return await connect(Link, host, port, ssl=tls)
+        return await connect(Link, host, port, ssl=tls, happy_eyeballs_delay=HEAD_START_S)
     except RuntimeError:
         # Names are looked up in a pool of threads, which closes when the main thread ends.
         # Some versions then start no other thread either, so the loop itself must wait.

@@ -45,6 +45,8 @@ class Trust:
                 self.context = ssl.create_default_context(cadata=text)
         except (ValueError, ssl.SSLError) as error:
             raise ssl.SSLError(0, f"{self._file} is not PEM in UTF-8") from error
+        # As at a node, an authority in the file need not be a root.
+        self.context.verify_flags |= ssl.VERIFY_X509_PARTIAL_CHAIN
 
     def check(self, shown: bytes) -> None:
         """Raises `OSError` if this certificate is revoked, or if that cannot be told."""

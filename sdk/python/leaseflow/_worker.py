@@ -23,6 +23,7 @@ from ._token_file import TokenFile
 from ._trust import Trust
 
 GREETING_TIMEOUT_S = 2.0
+GREETING_TIMEOUT_MAX_S = 16.0
 UPGRADE_PAUSE_S = 1.0
 # Longer than a worker waits for an issuer.
 EXCHANGE_TIMEOUT_S = 8.0
@@ -72,6 +73,8 @@ class Worker:
         self._idle: list[Link] = []
         self._connection: Connection | None = None
         self._greeting: asyncio.Task[Body] | None = None
+        # It doubles after each silence, since a name may be slow to look up.
+        self._greeting_s = GREETING_TIMEOUT_S
         self._upgrading: asyncio.Task[None] | None = None
         # Set while the last upgrade has failed: when to try another.
         self._retry_at = None if batching else math.inf
@@ -177,7 +180,10 @@ class Worker:
 
     async def _ask_for_nothing(self) -> Body:
         """Its time counts from here, since many calls may have had their first turn before it."""
-        return await self._exchange(Request("GET", "/v1/", {}), monotonic() + GREETING_TIMEOUT_S)
+        body = await self._exchange(Request("GET", "/v1/", {}), monotonic() + self._greeting_s)
+        if body.get("code") == "timeout":
+            self._greeting_s = min(2 * self._greeting_s, GREETING_TIMEOUT_MAX_S)
+        return body
 
     async def _upgrade(self) -> None:
         deadline, link = monotonic() + GREETING_TIMEOUT_S, None

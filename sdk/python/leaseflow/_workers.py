@@ -66,7 +66,7 @@ class Workers:
         if reads in self._needed_s:
             patience_s = max(patience_s, min(self._needed_s[reads], timeout_s * FIRST_SHARE_MAX))
         failures: dict[Worker, str] = {}
-        overloads = 0
+        overloads, has_met_silence = 0, False
         routed = self._routes.choose(request) if isinstance(request, Operation) else None
         gate = self._gate_for(request)
         while True:
@@ -120,7 +120,9 @@ class Workers:
             failures[worker] = message
             jittered_s = pause_s * random.uniform(0.5, 1)
             is_out_of_time = time.monotonic() + jittered_s >= deadline
-            if is_out_of_time or len(failures) == len(self.all):
+            # Silence does not show that an address is wrong.
+            has_met_silence |= code == "timeout"
+            if is_out_of_time or (len(failures) == len(self.all) and not has_met_silence):
                 self._check_addresses(failures)
             if is_out_of_time or not is_passing:
                 if not is_in_doubt:

@@ -3,6 +3,7 @@
 import asyncio
 import os
 import signal
+import socket
 import ssl
 import subprocess
 import threading
@@ -182,6 +183,20 @@ def test_a_wrong_address_fails_without_waiting_for_the_deadline(cluster, connect
         connect("localhost:7400")
 
 
+def test_a_slow_name_whose_first_address_is_silent_is_waited_for(cluster, connect, monkeypatch):
+    # A port whose queue is full drops what it is sent, as a dead machine does.
+    with socket.create_server(("127.0.0.1", 0), backlog=0) as silent:
+        addresses = [silent.getsockname(), ("127.0.0.1", int(cluster.urls[0].rsplit(":", 1)[1]))]
+
+        def look_up(*_, **__):
+            time.sleep(2.5)
+            return [(socket.AF_INET, socket.SOCK_STREAM, 0, "", it) for it in addresses]
+
+        with socket.create_connection(addresses[0]):
+            monkeypatch.setattr(socket, "getaddrinfo", look_up)
+            assert connect("http://workers:7400").get("absent") is None
+
+
 def test_a_lost_answer_is_asked_for_at_another_worker(cluster, connect, relay, monkeypatch):
     seen = []
 
@@ -315,6 +330,21 @@ def test_retries_after_overload_are_within_a_budget(cluster, connect, relay, mon
     with ThreadPoolExecutor(100) as threads:
         list(threads.map(run, range(100)))
     assert len(attempts) <= 250
+
+
+def test_an_authority_in_the_ca_file_need_not_be_a_root(cluster, connect, relay, tmp_path):
+    for name, extension, issuer in [
+        ("root", "keyUsage=keyCertSign", ""),
+        ("middle", "keyUsage=keyCertSign", "-CA root -CAkey root.key"),
+        ("cert", "subjectAltName=IP:127.0.0.1", "-CA middle -CAkey middle.key"),
+    ]:
+        making = f"-subj /CN={name} -keyout {name}.key -out {name} -addext {extension} {issuer}"
+        words = f"openssl req -x509 -newkey rsa:2048 -nodes {making}".split()
+        subprocess.run(words, cwd=tmp_path, check=True)
+    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain(tmp_path / "cert", tmp_path / "cert.key")
+    url = relay(cluster.urls[0], tls=tls)
+    assert connect(url, ca_file=tmp_path / "middle").get("secure") is None
 
 
 def test_a_certificate_is_trusted_only_through_the_ca_file(cluster, connect, relay, tmp_path):

@@ -19,6 +19,7 @@ const { anchored, checkUnlessRevoked, readPem } = require("./revoked.js");
 /** Shorter than a worker keeps an idle connection, so that it never closes one under us. */
 const IDLE_TIMEOUT_MS = 60_000;
 const GREETING_TIMEOUT_MS = 2000;
+const GREETING_TIMEOUT_MAX_MS = 16_000;
 const UPGRADE_PAUSE_MS = 1000;
 /** Longer than a worker waits for an issuer. */
 const EXCHANGE_TIMEOUT_MS = 8000;
@@ -59,6 +60,8 @@ class Worker {
   #connectionToken;
   /** @type {Promise<Reply> | undefined} */
   #greeting;
+  /** It doubles after each silence, since a name may be slow to look up. */
+  #greetingMs = GREETING_TIMEOUT_MS;
   /** @type {Connection | undefined} */
   #connection;
   /** @type {Promise<void> | undefined} */
@@ -86,7 +89,12 @@ class Worker {
       timeout: IDLE_TIMEOUT_MS,
       // A session that is resumed shows no certificate.
       maxCachedSessions: 0,
-      ...(caFile && { ca: readPem(caFile), checkServerIdentity: checkUnlessRevoked(caFile) }),
+      ...(caFile && {
+        ca: readPem(caFile),
+        // As at a node, an authority in the file need not be a root.
+        allowPartialTrustChain: true,
+        checkServerIdentity: checkUnlessRevoked(caFile),
+      }),
     });
     // Only a secured worker takes a token, so one sent in the clear could only be stolen.
     this.#headers = token && this.#transport === https ? { authorization: `Bearer ${token}` } : {};
@@ -186,11 +194,15 @@ class Worker {
    */
   async #greet(timeoutMs) {
     const greeting = { method: "GET", path: "/v1/" };
-    this.#greeting ??= this.#exchange(greeting, GREETING_TIMEOUT_MS, { isShared: true }).finally(
-      () => {
+    this.#greeting ??= this.#exchange(greeting, this.#greetingMs, { isShared: true })
+      .then((reply) => {
+        if (reply.body.code === "timeout")
+          this.#greetingMs = Math.min(2 * this.#greetingMs, GREETING_TIMEOUT_MAX_MS);
+        return reply;
+      })
+      .finally(() => {
         this.#greeting = undefined;
-      },
-    );
+      });
     const reply = await within(Math.min(timeoutMs, GREETING_TIMEOUT_MS), this.#greeting);
     if (!reply) return silence("refused", this.url);
     if (reply.isSilence) return { body: { ...reply.body, status: "refused" } };

@@ -63,7 +63,7 @@ class Workers {
    */
   async settle(request, timeoutMs, patienceMs = PATIENCE_FIRST_MS) {
     const deadline = performance.now() + timeoutMs;
-    let [pauseMs, isInDoubt] = [PAUSE_FIRST_MS, false];
+    let [pauseMs, isInDoubt, hasMetSilence] = [PAUSE_FIRST_MS, false, false];
     let overloads = 0;
     const reads = "reads" in request ? request.reads : undefined;
     const neededMs = this.#neededMs.get(reads);
@@ -113,14 +113,17 @@ class Workers {
       failures.set(worker, message);
       const jitteredMs = pauseMs * (0.5 + Math.random() / 2);
       const isOutOfTime = !(performance.now() + jitteredMs < deadline);
-      if (isOutOfTime || failures.size === this.#all.length) this.#checkAddresses(failures);
+      // Silence does not show that an address is wrong.
+      hasMetSilence ||= code === "timeout";
+      const hasTriedAll = failures.size === this.#all.length;
+      if (isOutOfTime || (hasTriedAll && !hasMetSilence)) this.#checkAddresses(failures);
       if (isOutOfTime || !isPassing) {
         if (!isInDoubt) throw new RefusedError(code, message);
         const identity = "id" in request && { id: request.id, firstSentMs: request.firstSentMs };
         throw new UnknownError(code, message, identity || {});
       }
       // A worker that has not been tried is no reason to wait.
-      if (failures.size < this.#all.length && !worker.hasAnswered) continue;
+      if (!hasTriedAll && !worker.hasAnswered) continue;
       await sleep(jitteredMs, undefined, { signal });
       pauseMs *= 2;
       if (code === "timeout") patienceMs *= 2;

@@ -148,6 +148,16 @@ test(
   },
 );
 
+test("an address that is always slow to answer is waited for", async (t) => {
+  const onward = relay(cluster.urls[0], () => {});
+  const slow = http.createServer((request, response) => {
+    if (request.url !== "/v1/") return onward(request, response);
+    const greeting = JSON.stringify({ status: "refused", code: "not_found", message: "" });
+    setTimeout(() => response.writeHead(404).end(greeting), 2500);
+  });
+  assert.equal(await connect([await serve(t, slow)]).get("absent"), undefined);
+});
+
 test("addresses in place of options are refused, and not taken for the default", () => {
   const url = "http://127.0.0.1:1";
   for (const options of [url, [url], new URL(url)]) {
@@ -217,6 +227,23 @@ test("retries after overload are within a budget", async (t) => {
   const run = () => assert.rejects(through.run("increment", { keys: ["budget"] }), UnknownError);
   await Promise.all(Array.from({ length: 100 }, run));
   assert.ok(attempts <= 250, `${attempts}`);
+});
+
+test("an authority in the CA file need not be a root", async (t) => {
+  const dir = mkdtempSync(join(tmpdir(), "leaseflow-"));
+  t.after(() => rmSync(dir, { recursive: true }));
+  for (const making of [
+    "-subj /CN=root -keyout root.key -out root",
+    "-subj /CN=middle -keyout middle.key -out middle -CA root -CAkey root.key",
+    "-subj /CN=node -keyout key -out cert -CA middle -CAkey middle.key -addext subjectAltName=IP:127.0.0.1",
+  ]) {
+    const words = `req -x509 -newkey rsa:2048 -nodes ${making}`.split(" ");
+    execFileSync("openssl", words, { cwd: dir, stdio: "pipe" });
+  }
+  const [key, cert] = ["key", "cert"].map((name) => readFileSync(join(dir, name)));
+  const onward = relay(cluster.urls[0], () => {});
+  const url = await serve(t, https.createServer({ key, cert }, onward));
+  assert.equal(await connect([url], { caFile: join(dir, "middle") }).get("secure"), undefined);
 });
 
 test("a certificate is trusted only through the CA file", async (t) => {

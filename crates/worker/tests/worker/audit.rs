@@ -8,7 +8,7 @@ use leaseflow_net::access::tokens;
 use leaseflow_net::tls::{Authority, Transport};
 use leaseflow_worker::{Config, Worker};
 
-use crate::fixture::{PATIENCE, TestStore, config, connect, eventually};
+use crate::fixture::{TestStore, config, connect, eventually};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_call_whose_event_cannot_commit_does_nothing_but_a_revocation_goes_on() {
@@ -21,7 +21,7 @@ async fn a_call_whose_event_cannot_commit_does_nothing_but_a_revocation_goes_on(
     worker.ready().await;
     let operator =
         Credentials { tls_dir: Some(authority.node_dir("worker")), ..Default::default() };
-    let client = connect(&[worker.url()], &operator).await.with_timeout(PATIENCE);
+    let client = connect(&[worker.url()], &operator).await;
     let spec = |name: &str| TokenSpec::new(name, vec![Scope::Read]);
     client.create_token(&spec("stolen")).await.unwrap();
 

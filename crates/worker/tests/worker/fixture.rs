@@ -177,14 +177,7 @@ pub(crate) async fn begin_to_stop(node: Node, store: &TestStore) {
 /// A client gives a worker two seconds to answer. A test that starts several workers in one task
 /// can stall for longer, since all tests' threads take turns at this process's address space.
 pub(crate) async fn connect(urls: &[&str], credentials: &Credentials) -> Client {
-    let start = Instant::now();
-    loop {
-        match Client::connect_with(urls, credentials).await {
-            Ok(client) => return client,
-            Err(error) => assert!(start.elapsed() < PATIENCE, "{error}"),
-        }
-        tokio::time::sleep(Duration::from_millis(10)).await;
-    }
+    Client::connect_within(urls, credentials, PATIENCE).await.unwrap()
 }
 
 /// A worker, and the ways to talk to it.
@@ -216,7 +209,7 @@ impl Response {
 impl Node {
     pub(crate) async fn start(config: Config, store: Arc<dyn Store>) -> Self {
         let worker = Worker::start(config, store).await.unwrap();
-        let client = connect(&[worker.url()], &Credentials::default()).await.with_timeout(PATIENCE);
+        let client = connect(&[worker.url()], &Credentials::default()).await;
         Self { worker, client, http: reqwest::Client::builder().no_proxy().build().unwrap() }
     }
 

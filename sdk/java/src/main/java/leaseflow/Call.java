@@ -43,6 +43,7 @@ final class Call {
   private long pauseMs = PAUSE_MS_FIRST;
   private int overloads;
   private int routed;
+  private boolean hasMetSilence;
   private Answer last;
 
   // These are guarded by this, since another thread may stop the call.
@@ -175,7 +176,9 @@ final class Call {
     long jitteredMs = ThreadLocalRandom.current().nextLong(pauseMs / 2, pauseMs + 1);
     boolean isOutOfTime = deadlineMs - Time.nowMs() <= jitteredMs;
     boolean hasTriedAll = failures.size() == cluster.workers.size();
-    if ((isOutOfTime || hasTriedAll) && !cluster.hasAnswered()) {
+    // Silence does not show that an address is wrong.
+    hasMetSilence |= last.code.equals("timeout");
+    if ((isOutOfTime || (hasTriedAll && !hasMetSilence)) && !cluster.hasAnswered()) {
       String places = String.join(", or at ", failures.values());
       fail(
           "bad_address",

@@ -27,6 +27,7 @@ import javax.net.ssl.SSLContext;
  */
 final class Worker {
   private static final int GREETING_MS = 2000;
+  private static final long GREETING_MS_MAX = 16_000;
 
   /** Longer than a worker waits for an issuer. */
   private static final long EXCHANGE_MS = 8000;
@@ -46,6 +47,9 @@ final class Worker {
   private final TokenFile tokenFile;
   private final boolean isBatching;
   private volatile Connection connection;
+
+  /** It doubles after each silence, since a name may be slow to look up. */
+  private volatile long greetingMs = GREETING_MS;
 
   // These are guarded by this.
   private CompletableFuture<Answer> greeting;
@@ -155,17 +159,22 @@ final class Worker {
   private synchronized CompletableFuture<Answer> greet() {
     if (greeting == null || greeting.isDone()) {
       greeting =
-          Exchange.send(http, url, token(), Request.of(Verb.GREET, ""), GREETING_MS, GREETING_MS)
+          Exchange.send(http, url, token(), Request.of(Verb.GREET, ""), greetingMs, greetingMs)
               .handle(
                   (answer, failure) -> {
                     if (failure == null && answer.status.equals("refused")) {
                       hasAnswered = true;
                     }
-                    return silence(
-                        failure == null
-                            ? new IOException("it is not a Leaseflow worker")
-                            : cause(failure),
-                        false);
+                    Answer reason =
+                        silence(
+                            failure == null
+                                ? new IOException("it is not a Leaseflow worker")
+                                : cause(failure),
+                            false);
+                    if (reason.code.equals("timeout")) {
+                      greetingMs = Math.min(2 * greetingMs, GREETING_MS_MAX);
+                    }
+                    return reason;
                   });
     }
     return greeting;

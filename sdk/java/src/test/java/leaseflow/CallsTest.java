@@ -275,6 +275,14 @@ class CallsTest {
   }
 
   @Test
+  void anAddressThatIsAlwaysSlowToAnswerIsWaitedFor() throws Exception {
+    try (Proxy slow = new Proxy(cluster.urls.get(0), reply -> reply, 2500);
+        Client client = cluster.connect(cluster.config().urls(slow.urls()))) {
+      assertEquals(1, TestCluster.increment(client, "slow-address", Id.random()));
+    }
+  }
+
+  @Test
   void aWrongAddressIsRefusedAndAnotherIsTried() throws Exception {
     String nobody;
     try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {

@@ -1,6 +1,7 @@
 package leaseflow;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
@@ -28,12 +30,19 @@ final class Proxy implements AutoCloseable {
 
   /** The function gives null to hang up. */
   Proxy(String worker, Function<Reply, Reply> meddle) throws IOException {
+    this(worker, meddle, 0);
+  }
+
+  Proxy(String worker, Function<Reply, Reply> meddle, long greetingMs) throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.setExecutor(threads);
     server.createContext(
         "/",
         exchange -> {
           try (exchange) {
+            if (exchange.getRequestURI().getPath().equals("/v1/")) {
+              new CompletableFuture<>().completeOnTimeout(null, greetingMs, MILLISECONDS).join();
+            }
             var request = HttpRequest.newBuilder(URI.create(worker + exchange.getRequestURI()));
             request.method(
                 exchange.getRequestMethod(),
