@@ -108,6 +108,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [Hundreds of workers](hundreds-of-workers.md): an overload that did not end, what a thin worker costs, and where its waits come from
 - [A failover that opens no connection](standing-connections.md): streams on a standing connection, against spare connections
 - [Beats and gateways](gateways.md): how 300 thin workers stopped calling every store node
+- [One beat](one-beat.md), on the wall clock: where a thin worker's settle waits
 
 **What users hold**
 

@@ -14,7 +14,20 @@ None of the first four was built.
 | The leader names the asker as heir at its first claim | It saves one more round trip. But a new leader must learn of heirs, which ties the engine to the store's client. |
 | **The giver lets go, and tells the asker at once** | Chosen. A claim already brings the newest record that its worker knows, so neither store changes, and nor does recovery. |
 
-It puts a claim, about 1.5 ms across zones, in place of a commit. On PostgreSQL a claim is a commit, so it gains nothing there. **Its gain in waits has not been measured.** A script shows the taker answering while none of the giver's appends gets through.
+It puts a claim, about 1.5 ms across zones, in place of a commit. On PostgreSQL a claim is a commit, so it gains nothing there. A script shows the taker answering while none of the giver's appends gets through.
+
+## Against its absence
+
+It wins across zones, so it stays. These are [runs in which it was on and off by turns](one-beat.md#how-it-was-measured), with the median second's p99 in ms.
+
+| Load | With it | Without |
+|---|---|---|
+| Twelve thin workers, in zones 1 ms apart | 13.6 | 15.7 |
+| Six at 100,000 a second, the same, in two runs | 11.0, 11.3 | 11.1, 13.7 |
+| 36 thin workers on a beat, with no delay between zones | 23.6 | 21.9 |
+| 48, which nearly filled the machine, in two runs | 33.3, 31.4 | 31.5, 27.9 |
+
+With no delay a commit is about as quick as a claim through a gateway, and it loses a little. A crowd in distant zones was not measured.
 
 ## Why it is safe, and two ways in which it was not
 

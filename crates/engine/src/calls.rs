@@ -10,6 +10,8 @@ const PROMPT_CALLS_MAX: usize = 2;
 const PACED_CALLS_MAX: usize = 8;
 /// Another goes once this part of a round trip's work is waiting.
 const SHARES: usize = 6;
+/// One for the claims, and one for the append that follows them.
+const INTERVALS_PER_BEAT: u64 = 2;
 /// The pause after a failure. It doubles with each further one, this many times.
 pub(crate) const RETRY_PAUSE_MS: u64 = 20;
 const DOUBLINGS_MAX: u32 = 3;
@@ -17,12 +19,21 @@ const DOUBLINGS_MAX: u32 = 3;
 /// When claims and appends may leave.
 ///
 /// A worker with little to do has little to batch, so hundreds of them would make a call for every
-/// request. A crowded store therefore asks for calls on a *beat*, one in each interval at most.
+/// request. In a crowded store claims therefore leave on a *beat*, once in two call intervals. Their
+/// replies come back together, so the append that follows is a batch too, and need not wait.
+/// Where replies straggle, appends are still held to one for each interval, with one to spare.
+///
+/// Beats fall on the wall clock. So all workers' claims reach a gateway together, and their appends a
+/// journal, and neither has to wait for company. A clock that is wrong costs only packets.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Pace {
     /// Zero if the store asks for none.
     pub interval_ms: u64,
+    /// What the wall clock read when the engine's read zero.
+    pub origin_ms: u64,
     next_beat_ms: u64,
+    /// When the next append would leave if all were an interval apart. It may be one interval early.
+    append_due_ms: u64,
 }
 
 impl Pace {
@@ -44,9 +55,26 @@ impl Pace {
             && (calls < prompt || waiting >= calls * calls && waiting * SHARES >= in_flight)
     }
 
-    /// Calls have just left, so the next wait for the beat.
-    pub(crate) fn record_calls(&mut self, now_ms: u64) {
-        self.next_beat_ms = (now_ms + 1).checked_next_multiple_of(self.interval_ms).unwrap_or(0);
+    pub(crate) fn for_appends(self) -> Self {
+        Self { next_beat_ms: self.append_due_ms.saturating_sub(self.interval_ms), ..self }
+    }
+
+    /// Full entries leave regardless, so they run up no debt.
+    pub(crate) fn record_append(&mut self, now_ms: u64) {
+        let interval_ms = self.interval_ms;
+        self.append_due_ms = self.append_due_ms.clamp(now_ms, now_ms + interval_ms) + interval_ms;
+    }
+
+    /// When the next claim or append that is being held may leave.
+    pub(crate) fn next_call_ms(self, now_ms: u64) -> Option<u64> {
+        [self, self.for_appends()].into_iter().filter_map(|it| it.next_beat_ms(now_ms)).min()
+    }
+
+    /// Claims have just left, so the next wait for the beat.
+    pub(crate) fn record_claims(&mut self, now_ms: u64) {
+        let beat_ms = INTERVALS_PER_BEAT * self.interval_ms;
+        let wall_ms = (self.origin_ms + now_ms + 1).checked_next_multiple_of(beat_ms);
+        self.next_beat_ms = wall_ms.map_or(0, |wall_ms| wall_ms - self.origin_ms);
     }
 
     /// `None` if calls are not being held.
@@ -238,13 +266,29 @@ mod tests {
     }
 
     #[test]
-    fn on_a_beat_one_call_leaves_in_each_interval_and_the_first_at_once() {
-        let mut pace = Pace { interval_ms: 4, ..Pace::default() };
-        let mut leaves = |now_ms: &u64| {
-            let is_due = pace.is_due(*now_ms, 1, 0, 0);
-            is_due.then(|| pace.record_calls(*now_ms)).is_some()
+    fn claims_leave_on_each_beat_of_the_wall_clock_and_the_first_at_once() {
+        for (origin_ms, times_ms) in [(0, [5, 8, 12, 16]), (1001, [5, 7, 11, 15])] {
+            let mut pace = Pace { interval_ms: 2, origin_ms, ..Pace::default() };
+            let mut leaves = |now_ms: &u64| {
+                let is_due = pace.is_due(*now_ms, 1, 0, 0);
+                is_due.then(|| pace.record_claims(*now_ms)).is_some()
+            };
+            assert_eq!(Vec::from_iter((5..17).filter(&mut leaves)), times_ms);
+        }
+    }
+
+    #[test]
+    fn appends_leave_at_once_unless_they_come_oftener_than_one_an_interval() {
+        let leaving = |times_ms: Vec<u64>| {
+            let mut pace = Pace { interval_ms: 3, ..Pace::default() };
+            let leaves = |now_ms: &u64| {
+                let is_due = pace.for_appends().is_due(*now_ms, 1, 0, 0);
+                is_due.then(|| pace.record_append(*now_ms)).is_some()
+            };
+            Vec::from_iter(times_ms.into_iter().filter(leaves))
         };
-        assert_eq!(Vec::from_iter((5..17).filter(&mut leaves)), [5, 8, 12, 16]);
+        assert_eq!(leaving(vec![10, 11, 16, 17, 22, 23]), [10, 11, 16, 17, 22, 23]);
+        assert_eq!(leaving((10..21).collect()), [10, 11, 13, 16, 19]);
     }
 
     #[test]

@@ -47,8 +47,10 @@ pub struct Config {
     pub appends_in_flight_max: usize,
     /// Keys in one write-back while that is keeping up. A claim has no more, and a bound of its own.
     pub call_keys_max: usize,
-    /// Claims and appends that are not full leave only this often.
+    /// What a crowded store asks for. Claims that are not full leave only once in two of these.
     pub call_interval_ms: u64,
+    /// What the wall clock read when the engine's read zero. It only times those claims.
+    pub origin_ms: u64,
     /// The longest that a durable after-image waits to be written back.
     pub write_back_delay_ms_max: u64,
 
@@ -102,6 +104,7 @@ impl Config {
             // A call costs the store about as much as a hundred of its after-images.
             call_keys_max: 512,
             call_interval_ms: 0,
+            origin_ms: 0,
             write_back_delay_ms_max: 500,
             patience_ms: 20,
             peer_timeout_ms: 250,

@@ -407,7 +407,7 @@ impl Engine {
         let next_ms = |step_ms| (self.now_ms / step_ms + 1) * step_ms;
         let tick_ms =
             self.membership.due_ms(&self.config).clamp(next_ms(TICK_MS), next_ms(step_ms));
-        self.current.as_ref().and_then(Coordinator::next_beat_ms).unwrap_or(tick_ms).min(tick_ms)
+        self.current.as_ref().and_then(Coordinator::next_call_ms).unwrap_or(tick_ms).min(tick_ms)
     }
 
     /// The latest view. It has every tenure that a message is sent to.

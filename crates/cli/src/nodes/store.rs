@@ -64,7 +64,7 @@ pub(crate) struct Args {
     /// Disk to keep free. Writes are refused once a group has no majority with this much. [default: 1024, or what the largest merge needs]
     #[arg(long, value_name = "MIB")]
     reserve_mib: Option<u64>,
-    /// Have workers call the store at most once in this time, which saves CPU and lengthens waits.
+    /// Have workers send claims only once in twice this time, which saves CPU and lengthens waits.
     /// The longest that any node asks for counts. [default: by the number of workers]
     #[arg(long, hide = true, value_name = "MS", value_parser = clap::value_parser!(u64).range(0..=8))]
     call_interval_ms: Option<u64>,

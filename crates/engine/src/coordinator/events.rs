@@ -240,21 +240,22 @@ impl Coordinator {
             actions.push(call(OwnPurpose::Seal(sharer), seal));
         }
         let earlier = actions.len();
-        cx.pace.interval_ms = call_interval_ms;
+        (cx.pace.interval_ms, cx.pace.origin_ms) = (call_interval_ms, cx.config.origin_ms);
         self.leases.poll_claims(cx, |claim, request| {
             actions.push(call(OwnPurpose::Claim(claim), request))
         });
+        if actions.len() > earlier {
+            cx.pace.record_claims(now_ms);
+        }
         cx.commit.flush_due(now_ms);
         cx.stats.add(Counter::RecordsCarried, cx.commit.carry_if_due(&cx.groups));
-        while let Some((append, request)) = cx.commit.journal.poll(cx.pace, now_ms) {
+        while let Some((append, request)) = cx.commit.journal.poll(cx.pace.for_appends(), now_ms) {
+            cx.pace.record_append(now_ms);
             cx.stats.count(Counter::Appends);
             if let JournalRequest::Append { entry, .. } = &request {
                 cx.stats.add(Counter::AppendBytes, entry.len());
             }
             actions.push(call(OwnPurpose::Append(append), Request::Journal(tenure, request)));
-        }
-        if actions.len() > earlier {
-            cx.pace.record_calls(now_ms);
         }
         while let Some((id, request)) = cx.commit.write_back.poll(now_ms) {
             if let Request::Records(_, RecordRequest::WriteBack(images)) = &request {

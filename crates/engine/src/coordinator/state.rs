@@ -121,8 +121,8 @@ impl Coordinator {
         self.scheduler.is_parallel = is_parallel;
     }
 
-    pub(crate) fn next_beat_ms(&self) -> Option<u64> {
-        self.cx.pace.next_beat_ms(self.cx.now_ms)
+    pub(crate) fn next_call_ms(&self) -> Option<u64> {
+        self.cx.pace.next_call_ms(self.cx.now_ms)
     }
 
     pub(crate) fn stats(&self) -> &Stats {

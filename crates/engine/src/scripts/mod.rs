@@ -5,6 +5,7 @@
 //! `workflows`.
 
 mod backlogs;
+mod beats;
 mod cold_start;
 mod collections;
 mod contention;

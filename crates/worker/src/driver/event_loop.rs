@@ -65,7 +65,6 @@ struct Driver {
     withheld: Withheld,
     is_stopped: bool,
     engine: Engine,
-    origin: Instant,
     /// A ticket is an index into this.
     requests: Slab<(Arc<Submission>, Responder, WorkflowSlot)>,
     /// For the answer that follows it.
@@ -90,7 +89,9 @@ impl Driver {
         inbox: mpsc::UnboundedReceiver<Input>,
         network: mpsc::UnboundedSender<Outgoing>,
     ) -> io::Result<Self> {
+        let pacing = Pacing::new(Instant::now());
         let mut config = leaseflow_engine::Config {
+            origin_ms: pacing.origin_ms,
             executors: shell.config.executors,
             cache_bytes_max: shell.config.cache_mib.saturating_mul(1 << 20),
             ..leaseflow_engine::Config::new(profile)
@@ -103,7 +104,6 @@ impl Driver {
             shell.config.split_rate.map_or(config.split_runs_per_second_min, |rate| rate.0);
         Ok(Self {
             engine: Engine::new(config, shell.store.layout().clone(), rand::random()),
-            origin: Instant::now(),
             inbox,
             inputs: Vec::new(),
             withheld: Withheld::default(),
@@ -112,7 +112,7 @@ impl Driver {
             advice: None,
             next_sweep_ms: 0,
             network,
-            pacing: Pacing::new(Instant::now()),
+            pacing,
             view: Arc::default(),
             executors: Executors::start(&shell)?,
             tally: Tally::default(),
@@ -136,7 +136,7 @@ impl Driver {
                 biased;
                 _ = self.inbox.recv_many(&mut self.inputs, usize::MAX) => {}
                 () = &mut timer => {}
-                () = async {}, if has_inline_work => {}
+                () = async {}, if has_inline_work || self.pacing.is_clocked => {}
             }
             let load = self.load();
             self.pacing.begin_turn(Instant::now(), load);
@@ -163,7 +163,8 @@ impl Driver {
                 let engine = self.engine;
                 return drop(thread::Builder::new().spawn(move || drop(engine)));
             }
-            let due = (self.origin + Duration::from_millis(self.engine.poll_timeout())).into();
+            let due =
+                (self.pacing.origin + Duration::from_millis(self.engine.poll_timeout())).into();
             if timer.deadline() != due {
                 timer.as_mut().reset(due);
             }
@@ -239,7 +240,7 @@ impl Driver {
 
     /// The engine's finer clock is set by the same reading.
     fn now_ms(&mut self) -> u64 {
-        let elapsed = self.origin.elapsed();
+        let elapsed = self.pacing.origin.elapsed();
         self.engine.set_clock_us(elapsed.as_micros() as u32);
         elapsed.as_millis() as u64
     }

@@ -2,10 +2,12 @@
 //!
 //! Most of what a small turn costs is wake-ups and system calls, here and at the store, and a request
 //! waits for three turns. So the interval grows with the load, and stays far below a commit's time.
-//! With few requests in flight there is none, and nor is there once a turn's own work fills it. While
-//! a crowded store has calls wait for a beat, two or three turns in each beat are enough.
+//! With few requests in flight there is none, and nor is there once a turn's own work fills it.
+//!
+//! While a crowded store has claims wait for a beat, four turns in each are enough. A worker with steady
+//! work takes them by the wall clock, so that one falls on the beat. A timer would be a millisecond late.
 
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 const INTERVAL_PER_REQUEST: Duration = Duration::from_micros(10);
 /// However many are in flight, only a high rate makes it longer than this.
@@ -13,11 +15,18 @@ const USUAL_INTERVAL: Duration = Duration::from_micros(200);
 /// It is reached at this rate, and is in proportion below that.
 const INTERVAL_MAX: Duration = Duration::from_millis(1);
 const FULL_RATE: f32 = 50_000.0;
+/// From this many arrivals a second, most of a crowded worker's turns have something to do.
+const STEADY_RATE: f32 = 500.0;
 const RATE_WINDOW: Duration = Duration::from_millis(50);
 /// The kernel may lengthen any sleep by this much.
 const TIMER_SLACK: Duration = Duration::from_micros(50);
 
 pub(crate) struct Pacing {
+    /// When the engine's clock read zero, and the wall clock this whole millisecond.
+    pub(crate) origin: Instant,
+    pub(crate) origin_ms: u64,
+    /// Whether turns fall on the wall clock's multiples of their interval, with or without news.
+    pub(crate) is_clocked: bool,
     turn_began: Instant,
     interval: Duration,
     window_began: Instant,
@@ -37,7 +46,12 @@ pub(crate) struct Load {
 
 impl Pacing {
     pub(crate) fn new(now: Instant) -> Self {
+        let wall = UNIX_EPOCH.elapsed().unwrap_or_default();
+        let fraction = Duration::from_nanos((wall.subsec_nanos() % 1_000_000).into());
         Self {
+            origin: now.checked_sub(fraction).unwrap_or(now),
+            origin_ms: wall.as_millis() as u64,
+            is_clocked: false,
             turn_began: now,
             interval: Duration::ZERO,
             window_began: now,
@@ -52,6 +66,15 @@ impl Pacing {
         if window >= RATE_WINDOW {
             self.per_second = self.arrivals as f32 / window.as_secs_f32();
             (self.window_began, self.arrivals) = (now, 0);
+        }
+        self.is_clocked = load.call_interval_ms > 0 && self.per_second >= STEADY_RATE;
+        if self.is_clocked {
+            let step = Duration::from_millis(load.call_interval_ms) / 2;
+            let wall = Duration::from_millis(self.origin_ms) + (now - self.origin);
+            let past = Duration::from_nanos((wall.as_nanos() % step.as_nanos()) as u64);
+            // It must not wake early, or the next turn would be just before the beat.
+            (self.turn_began, self.interval) = (now, step - past + TIMER_SLACK);
+            return;
         }
         let share = if load.feeds_executors { 0.0 } else { self.per_second / FULL_RATE };
         let by_requests = INTERVAL_PER_REQUEST * load.in_flight as u32;
@@ -74,6 +97,19 @@ impl Pacing {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn in_a_crowd_only_steady_work_takes_its_turns_by_the_wall_clock() {
+        let mut pacing = Pacing { origin_ms: 6001, ..Pacing::new(Instant::now()) };
+        let origin = pacing.origin;
+        let load =
+            |arrivals| Load { arrivals, in_flight: 0, feeds_executors: false, call_interval_ms: 3 };
+        let now = origin + Duration::from_micros(1_006_800);
+        pacing.begin_turn(now, load(1000));
+        assert_eq!(pacing.pause(now), Duration::from_micros(200), "to 7,008 ms");
+        pacing.begin_turn(now + RATE_WINDOW, load(1));
+        assert!(!pacing.is_clocked && pacing.pause(now + RATE_WINDOW).is_zero());
+    }
 
     #[test]
     fn only_many_requests_at_a_high_rate_wait_long_for_a_turn() {

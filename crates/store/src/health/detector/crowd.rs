@@ -1,7 +1,7 @@
 //! What a store asks of hundreds of clients, so that its packets do not grow as clients times nodes.
 //!
-//! In each call interval, every client sends one packet of claims to its gateway, and every gateway
-//! one to each leader. If all of 30 nodes were gateways, the second kind would be 900, and nearly
+//! On each beat, every client sends one packet of claims to its gateway, and every gateway one or
+//! two to each leader. If all of 30 nodes were gateways, the second kind would be 900, and nearly
 //! every key would have a packet to itself again. So in a large store only some nodes are.
 
 use std::time::Duration;
@@ -12,7 +12,7 @@ use super::Detector;
 use crate::shape::NodeIndex;
 
 /// So many clients for each gateway add a millisecond to the call interval. A gateway then gets at
-/// most 16,000 batches of claims a second.
+/// most 8,000 batches of claims a second.
 pub(crate) const CLIENTS_PER_INTERVAL_MS: usize = 8;
 pub(super) const CALL_INTERVAL_MS_MAX: u64 = 8;
 /// Unless the store has fewer nodes.

@@ -6,8 +6,9 @@
 //!
 //! If 300 workers each called 12 leaders, nearly every key would have a packet to itself. So the
 //! client of a crowded store sends all its claims to one node, its *gateway*. That has links too,
-//! on which it sends all its clients' claims together, once in each call interval. A gateway keeps
-//! nothing, and changes no claim or reply. To the rules of soft claims it is only a slow network.
+//! on which it sends all its clients' claims together. It waits a millisecond at most if they come on
+//! one beat, and otherwise writes once in each call interval. A gateway keeps nothing, and changes no
+//! claim or reply. To the rules of soft claims it is only a slow network.
 
 mod tasks;
 
@@ -49,9 +50,9 @@ struct State {
     groups: BTreeMap<Group, Known>,
     /// In a client. It is chosen again now and then, since an earlier node may have become fit.
     gateway: Option<NodeIndex>,
-    /// In a gateway: when the first interval began. Its links all write at the same moments, since
-    /// each of its clients waits for the last of them.
-    first_beat: Option<Instant>,
+    /// In a gateway: when its links would next write, if they did once in each call interval. They
+    /// may be one interval early. All write together, since each client waits for the last of them.
+    write_due: Option<Instant>,
     #[cfg(test)]
     answered_in: std::collections::BTreeSet<(Group, LeaderEpoch)>,
 }

@@ -10,7 +10,7 @@ use leaseflow_protocol::store::Reply;
 use parking_lot::MutexGuard;
 use tokio::io::AsyncWriteExt;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{Hop, Known, Link, Sent, State};
@@ -24,6 +24,8 @@ use crate::shape::{Group, NodeIndex};
 
 /// A connection that has been quiet this long is tried, in case its node has vanished.
 const PING_INTERVAL: Duration = Duration::from_millis(250);
+/// Timers fire on whole milliseconds. A sleep of this ends at the next.
+const NEXT_TICK: Duration = Duration::from_micros(1);
 const RESEND_BYTES_MAX: usize = 1 << 20;
 const RESEND_PAUSE: Duration = Duration::from_millis(16);
 const REDIAL_PAUSE_MIN: Duration = Duration::from_millis(25);
@@ -69,8 +71,8 @@ impl Router {
     /// For a gateway, which must never conclude a resend for its clients. `None` if the client had
     /// better try the leader itself.
     pub(crate) fn forward_claim(self: &Arc<Self>, group: Group, claim: &Claim) -> Option<Sent> {
-        let State { links, groups, first_beat, .. } = &mut *self.linked();
-        first_beat.get_or_insert_with(Instant::now);
+        let State { links, groups, write_due, .. } = &mut *self.linked();
+        write_due.get_or_insert_with(Instant::now);
         let (_, leader) = groups.get(&group)?.leader?;
         let link = links.get_mut(&leader).filter(|_| self.directory.detector.is_calm(leader))?;
         link.send(group, claim, Hop::FromGateway)
@@ -244,9 +246,7 @@ impl End {
         let (mut socket, mut bytes) = (writer.into_sink(), Vec::new());
         loop {
             self.wake.notified().await;
-            if let Some(beat) = self.next_beat() {
-                sleep_until(beat).await;
-            }
+            self.await_company().await;
             self.with_link(|link| std::mem::swap(&mut link.unsent, &mut bytes));
             socket.write_all(&bytes).await?;
             socket.flush().await?;
@@ -254,11 +254,18 @@ impl End {
         }
     }
 
-    fn next_beat(&self) -> Option<Instant> {
-        let first = self.router.upgrade()?.links.state.lock().first_beat?;
-        let (now_ms, detector) = (first.elapsed().as_millis() as u64, &self.directory.detector);
-        let beat_ms = (now_ms + 1).checked_next_multiple_of(detector.call_interval_ms())?;
-        Some(first + Duration::from_millis(beat_ms))
+    /// Only a gateway's links wait.
+    async fn await_company(&self) -> Option<()> {
+        let due = self.router.upgrade()?.links.state.lock().write_due?;
+        let interval = Duration::from_millis(self.directory.detector.call_interval_ms());
+        sleep(due.saturating_duration_since(Instant::now() + interval).max(NEXT_TICK)).await;
+        let router = self.router.upgrade()?;
+        let write_due = &mut router.links.state.lock().write_due;
+        // The first link to write does this for all.
+        if *write_due == Some(due) {
+            *write_due = Some(due.max(Instant::now()) + interval);
+        }
+        Some(())
     }
 
     async fn receive(&self, mut reader: Reader) -> Option<()> {
