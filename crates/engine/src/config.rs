@@ -126,5 +126,5 @@ impl Config {
 
 /// Timers are looked at this often, so this is also how late one can be.
 pub(crate) const TICK_MS: u64 = 10;
-/// In a crowd, a worker that nothing else wakes looks at them only this often. It is whole ticks.
+/// In a crowd, a worker that nothing else wakes may leave its upkeep for this long. It is whole ticks.
 pub(crate) const IDLE_TICK_MS_MAX: u64 = 5 * TICK_MS;

@@ -402,11 +402,12 @@ impl Engine {
 
     /// When to call [`Engine::poll_actions`] again, if nothing happens before.
     pub fn poll_timeout(&self) -> u64 {
-        // Where calls wait for a beat, timers can wait too. A renewal cannot.
+        // Where calls wait for a beat, upkeep can wait too. Timers that others wait for cannot.
         let step_ms = IDLE_TICK_MS_MAX.min(TICK_MS * (1 + 2 * self.config.call_interval_ms));
         let next_ms = |step_ms| (self.now_ms / step_ms + 1) * step_ms;
-        let tick_ms =
-            self.membership.due_ms(&self.config).clamp(next_ms(TICK_MS), next_ms(step_ms));
+        let timers = self.current.iter().flat_map(Coordinator::timers_ms);
+        let due_ms = timers.chain(self.recoveries.due_ms()).fold(self.membership.due_ms, u64::min);
+        let tick_ms = due_ms.clamp(next_ms(TICK_MS), next_ms(step_ms));
         self.current.as_ref().and_then(Coordinator::next_call_ms).unwrap_or(tick_ms).min(tick_ms)
     }
 

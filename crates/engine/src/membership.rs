@@ -45,6 +45,8 @@ pub(crate) struct Membership {
     /// Names the tenure being begun, however often that has to be asked.
     pub nonce: u64,
     called_ms: Option<u64>,
+    /// When the next call is due, as of the last poll.
+    pub due_ms: u64,
     is_hurried: bool,
     /// A worker has come or gone since the last call, and jobs may be waiting to hear of that.
     is_prompted: bool,
@@ -72,6 +74,7 @@ impl Membership {
             heeded: (0, 0),
             nonce: seed,
             called_ms: None,
+            due_ms: 0,
             is_hurried: false,
             is_prompted: false,
             awaited_view: false,
@@ -141,11 +144,6 @@ impl Membership {
         now_ms >= self.in_touch_ms.end + u64::from(config.profile.lease_timeout_ms)
     }
 
-    /// When the next call is due at the latest.
-    pub(crate) fn due_ms(&self, config: &Config) -> u64 {
-        self.called_ms.map_or(0, |called_ms| called_ms + config.renew_interval_ms())
-    }
-
     /// A tenure that began before an upgrade has no zone. It repeats its beginning, once in a view.
     fn names_its_zone_now(&mut self, tenure: Tenure, config: &Config) -> bool {
         let is_unnamed = |it: &Member| it.profile.zone.is_none() && config.profile.zone.is_some();
@@ -182,11 +180,12 @@ impl Membership {
             true if self.is_view_amiss || awaits_view => early_ms.max(usual_ms / 4),
             _ => usual_ms,
         };
-        if self.called_ms.is_some_and(|called_ms| now_ms < called_ms + interval_ms) {
+        self.due_ms = self.called_ms.map_or(0, |called_ms| called_ms + interval_ms);
+        if now_ms < self.due_ms {
             return None;
         }
         (self.called_ms, self.is_hurried, self.is_answered) = (Some(now_ms), false, false);
-        self.is_prompted = false;
+        (self.is_prompted, self.due_ms) = (false, now_ms + usual_ms);
         let Some(current) = current.filter(|it| !self.names_its_zone_now(it.tenure(), config))
         else {
             let (profile, nonce) = (config.profile.clone(), self.nonce);

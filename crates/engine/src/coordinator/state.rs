@@ -121,6 +121,12 @@ impl Coordinator {
         self.scheduler.is_parallel = is_parallel;
     }
 
+    /// When the next ping is due, and the next step of getting or giving a key.
+    pub(crate) fn timers_ms(&self) -> impl Iterator<Item = u64> {
+        let ping_ms = self.cx.peers.next_ping_ms(self.admission.overdue_ms());
+        ping_ms.into_iter().chain(self.leases.next_wake_ms())
+    }
+
     pub(crate) fn next_call_ms(&self) -> Option<u64> {
         self.cx.pace.next_call_ms(self.cx.now_ms)
     }

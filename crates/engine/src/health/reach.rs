@@ -121,11 +121,15 @@ impl Reach {
         self.reached.retain(|tenure| !view.has_ended(*tenure));
     }
 
+    pub(crate) fn next_ping_ms(&self, overdue_ms: u64) -> Option<u64> {
+        let asked_ms = self.probes.values().map(|probe| probe.asked_ms).min()?;
+        Some(asked_ms + overdue_ms.max(PING_INTERVAL_MS_MIN))
+    }
+
     /// The tenure to ping at this tick, and how many pings it has ignored.
     pub(crate) fn poll_ping(&mut self, overdue_ms: u64, now_ms: u64) -> Option<(Tenure, u32)> {
-        let interval_ms = overdue_ms.max(PING_INTERVAL_MS_MIN);
-        let due = self.probes.iter_mut().filter(|(_, it)| it.asked_ms + interval_ms <= now_ms);
-        let (tenure, probe) = due.min_by_key(|(_, probe)| probe.asked_ms)?;
+        self.next_ping_ms(overdue_ms).filter(|due_ms| *due_ms <= now_ms)?;
+        let (tenure, probe) = self.probes.iter_mut().min_by_key(|(_, probe)| probe.asked_ms)?;
         probe.asked_ms = now_ms;
         let ignored = probe.pings;
         probe.pings = ignored.saturating_add(1);

@@ -155,6 +155,10 @@ impl Leases {
         }
     }
 
+    pub(crate) fn next_wake_ms(&self) -> Option<u64> {
+        self.timers.peek().map(|Reverse((wake_ms, _))| *wake_ms)
+    }
+
     pub(super) fn wake_at(&mut self, cx: &Context, wake_ms: u64, line: LineId) {
         let next_ms = &mut self.cache[line].contention_mut().wake_ms;
         if next_ms.is_none_or(|next_ms| next_ms <= cx.now_ms || wake_ms < next_ms) {

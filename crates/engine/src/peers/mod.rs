@@ -243,6 +243,10 @@ impl Peers {
         }
     }
 
+    pub(crate) fn next_ping_ms(&self, overdue_ms: u64) -> Option<u64> {
+        self.reach.next_ping_ms(overdue_ms)
+    }
+
     /// Just now, an answer that takes less than `overdue_ms` is nothing unusual.
     pub(crate) fn tick(&mut self, view: &View, overdue_ms: u64, now_ms: u64) {
         self.is_any_quiet = self.reach.is_any_quiet();

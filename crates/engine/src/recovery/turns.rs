@@ -86,6 +86,12 @@ impl Recoveries {
         })
     }
 
+    /// When to poll again. A recovery that is running may have a call to repeat at any tick.
+    pub(crate) fn due_ms(&self) -> Option<u64> {
+        let running = self.running.values().filter(|redo| !redo.is_done()).map(|_| 0);
+        running.chain(self.waiting.values().map(Turn::due_ms)).min()
+    }
+
     /// The next tenure to begin recovering, if it is time for one.
     fn take_turn(&mut self, now_ms: u64) -> Option<Tenure> {
         let due = self.waiting.iter().filter(|(_, turn)| turn.due_ms() <= now_ms);

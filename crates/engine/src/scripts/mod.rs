@@ -21,6 +21,7 @@ mod hints;
 mod host;
 mod hot_keys;
 mod id_window;
+mod idling;
 mod imports;
 mod learned_routes;
 mod limits;
