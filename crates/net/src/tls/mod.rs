@@ -24,6 +24,7 @@ mod listener;
 mod mistakes;
 mod pem_file;
 mod read_ahead;
+mod signatures;
 #[cfg(test)]
 mod tests;
 mod transport;

@@ -23,6 +23,7 @@ use x509_cert::der::Decode;
 
 use crate::tls::files::{AUTHORITIES_FILE, Error, NODE_FILE, NODE_NAME, REVOKED_FILE};
 use crate::tls::pem_file::PemFile;
+use crate::tls::signatures;
 
 /// A node's folder, as it was at one moment.
 #[derive(PartialEq, Eq)]
@@ -194,7 +195,9 @@ pub(crate) fn node_name() -> ServerName<'static> {
 pub(super) fn provider() -> Arc<CryptoProvider> {
     // A server that has P-384 prefers it. That has no fast code, and would be most of a handshake.
     let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
-    Arc::new(CryptoProvider { kx_groups, ..rustls::crypto::ring::default_provider() })
+    let signature_verification_algorithms = *signatures::ALGORITHMS;
+    let usual = rustls::crypto::ring::default_provider();
+    Arc::new(CryptoProvider { kx_groups, signature_verification_algorithms, ..usual })
 }
 
 fn serving(verifier: Arc<dyn ClientCertVerifier>, key: Arc<SingleCertAndKey>) -> Arc<ServerConfig> {
