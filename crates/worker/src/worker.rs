@@ -45,7 +45,7 @@ const RESIGN_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A running worker. Dropping it stops it as abruptly as a crash would.
 pub struct Worker {
-    shell: Arc<Shell>,
+    pub(crate) shell: Arc<Shell>,
     profile: Profile,
     router: watch::Sender<http::Routes>,
     /// Those at the HTTP port, which outlast a shell.

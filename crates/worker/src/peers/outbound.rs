@@ -60,10 +60,8 @@ impl Peers {
         let (shell, tenure) = (&self.shell, envelope.to);
         let Some(member) = view.member(tenure) else { return };
         let (link, _) = self.links.entry(tenure).or_insert_with(|| {
-            let (address, (outbox, used, doubted)) =
-                (member.profile.peer_address.clone(), Default::default());
-            let link =
-                Arc::new(Link { shell: shell.clone(), tenure, address, outbox, used, doubted });
+            let address = member.profile.peer_address.clone();
+            let link = Link::new(shell.clone(), tenure, address, view.members.len());
             let (running, retired) = (link.clone().run(), CancellationToken::new());
             shell.tasks.spawn(retired.clone().run_until_cancelled_owned(running).map(drop));
             (link, retired.drop_guard())
@@ -88,6 +86,7 @@ struct Link {
     shell: Arc<Shell>,
     tenure: Tenure,
     address: String,
+    refused_pause: Duration,
     outbox: Outbox,
     /// Has a permit if the engine has sent anything since it was last awaited.
     used: Notify,
@@ -96,6 +95,12 @@ struct Link {
 }
 
 impl Link {
+    fn new(shell: Arc<Shell>, tenure: Tenure, address: String, workers: usize) -> Arc<Self> {
+        let (outbox, used, doubted) = Default::default();
+        let refused_pause = REFUSED_PAUSE_PER_WORKER * workers as u32;
+        Arc::new(Self { shell, tenure, address, refused_pause, outbox, used, doubted })
+    }
+
     async fn run(self: Arc<Self>) -> Infallible {
         let Self { shell, tenure, address, .. } = &*self;
         let (mut pause, mut redial_permit) = (REDIAL_PAUSE_FIRST, None);
@@ -124,8 +129,7 @@ impl Link {
             }
             if error.kind() == io::ErrorKind::ConnectionRefused {
                 shell.tell_engine(Input::PeerGone(*tenure));
-                let workers = shell.standing.borrow().view.members.len() as u32;
-                pause = pause.max(REFUSED_PAUSE_PER_WORKER * workers);
+                pause = pause.max(self.refused_pause);
             }
             // By the time that the peer is back, these would only be in the way.
             self.outbox.clear();
@@ -229,4 +233,45 @@ async fn greet(shell: &Shell, stream: TcpStream, reply_bytes_max: usize) -> io::
     let mut reader = Reader::new(source, reply_bytes_max);
     reader.next::<Welcome>().await?.map_err(io::Error::other)?;
     Ok((reader, sink))
+}
+
+#[cfg(test)]
+mod tests {
+    use leaseflow_protocol::store::{Layout, PendingReply, Request, Store};
+    use tokio::time::Instant;
+
+    use super::*;
+    use crate::{Config, Worker};
+
+    struct Mute(Layout);
+
+    impl Store for Mute {
+        fn layout(&self) -> &Layout {
+            &self.0
+        }
+
+        fn call(&self, _: Request) -> PendingReply {
+            std::future::pending().boxed()
+        }
+    }
+
+    #[tokio::test]
+    async fn a_worker_in_a_crowd_pauses_for_long_after_a_refusal_and_then_dials_again() {
+        let (socket, anywhere) = (TcpSocket::new_v4().unwrap(), "127.0.0.1:0".parse().unwrap());
+        socket.bind(anywhere).unwrap();
+        let store = Arc::new(Mute(Layout::even(1)));
+        let worker = Worker::start(Config::new("a", "1", anywhere, anywhere), store).await.unwrap();
+        let address = socket.local_addr().unwrap().to_string();
+        let (link, began) =
+            (Link::new(worker.shell.clone(), Tenure(2), address, 300), Instant::now());
+        link.outbox.push(&"v".repeat(16 << 20));
+        tokio::spawn(link.clone().run());
+        // A refusal empties it.
+        while link.outbox.is_full() {
+            sleep(REDIAL_PAUSE_FIRST).await;
+        }
+        link.used.notify_one();
+        socket.listen(1).unwrap().accept().await.unwrap();
+        assert!(began.elapsed() >= Duration::from_millis(1200));
+    }
 }
