@@ -1,6 +1,7 @@
 //! A node's threads.
 //!
 //! A commit waits for `store-claims`, `journals-raft` and `journals-log`, which do nothing else.
+//! Nor does `store-probes`, whose answers decide whether the node may lead.
 //! Checkpoints and compactions run at a low priority. The records' Raft threads do not, since they
 //! take the lock that claims read under. All that long work [gives way](crate::scheduling) as it goes.
 //!

@@ -196,8 +196,8 @@ impl Supervisor {
         })
     }
 
-    /// Those of the groups, by tier, and those for claims.
-    fn start_runtimes(&self) -> io::Result<([Vec<Runtime>; 2], Vec<Runtime>)> {
+    /// Those of the groups, by tier, those for claims, and that for probes.
+    fn start_runtimes(&self) -> io::Result<([Vec<Runtime>; 2], Vec<Runtime>, Runtime)> {
         let start = |count, name, helpers_max| -> io::Result<Vec<_>> {
             (0..count).map(|_| runtime_of_one_thread(name, helpers_max)).collect()
         };
@@ -207,16 +207,18 @@ impl Supervisor {
         ];
         let claim_runtimes =
             start(self.config.threads.div_ceil(3), "store-claims", CLAIM_READERS_MAX)?;
-        for runtime in runtimes[Tier::Journals as usize].iter().chain(&claim_runtimes) {
+        let probe_runtime = runtime_of_one_thread("store-probes", 1)?;
+        let prompt = runtimes[Tier::Journals as usize].iter().chain(&claim_runtimes);
+        for runtime in prompt.chain([&probe_runtime]) {
             runtime.spawn(async { be_prompt() });
         }
-        Ok((runtimes, claim_runtimes))
+        Ok((runtimes, claim_runtimes, probe_runtime))
     }
 
     /// Leaves no thread or open file behind.
     fn run_once(&mut self, boot: OwnBoot) -> io::Result<()> {
         let disk = self.folder.open_asking(|folder| is_spare(&self.config, folder))?;
-        let (runtimes, claim_runtimes) = self.start_runtimes()?;
+        let (runtimes, claim_runtimes, probe_runtime) = self.start_runtimes()?;
         let handles = |all: &Vec<Runtime>| all.iter().map(|one| one.handle().clone()).collect();
         let context = Context {
             name: self.config.name.clone(),
@@ -234,6 +236,7 @@ impl Supervisor {
             cache_budget: CacheBudget::new(self.config.row_cache_bytes(), self.config.shape),
             runtimes: runtimes.each_ref().map(handles),
             claim_runtimes: handles(&claim_runtimes),
+            probe_runtime: Some(probe_runtime.handle().clone()),
             epochs: Default::default(),
             started: tokio::time::Instant::now(),
             wall_ms: leaseflow_net::unix_ms,
@@ -279,7 +282,7 @@ impl Supervisor {
         });
         note_progress();
         self.watch.show(Weak::new(), None);
-        drop((host, runtimes, claim_runtimes));
+        drop((host, runtimes, claim_runtimes, probe_runtime));
         // If the log failed, that is the cause of whatever else did.
         logs.join().and(outcome)
     }

@@ -25,7 +25,7 @@ use crate::consensus::{Leadership, epoch_of};
 use crate::leadership::nonce;
 use crate::membership::Nodes;
 use crate::net::directory::Directory;
-use crate::net::{Connection, Purpose, Service, within};
+use crate::net::{Connection, Purpose, Service};
 use crate::shape::{Group, NodeIndex};
 
 /// Outlasts an election, so that most calls never notice one.
@@ -204,8 +204,8 @@ impl Search {
         node: NodeIndex,
     ) -> io::Result<Leader> {
         let mut connection = dialed?;
-        let patience = self.directory.patience(node, CALL_TIMEOUT);
-        Ok(Leader { leadership: within(patience, connection.receive()).await?, connection })
+        let leadership = self.directory.in_time(node, connection.receive()).await?;
+        Ok(Leader { leadership, connection })
     }
 
     async fn dial(&self, group: Group, node: NodeIndex) -> io::Result<Connection> {

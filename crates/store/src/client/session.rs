@@ -32,7 +32,7 @@ use crate::codec::{MESSAGE_BYTES_MAX, decode, encode};
 use crate::command::{Answer, Command, Outcome};
 use crate::consensus::{Leadership, request_bytes};
 use crate::net::directory::Directory;
-use crate::net::timeouts::{Pace, Transfer};
+use crate::net::timeouts::Transfer;
 use crate::net::{self, Connection, Priority, Response, Writer};
 use crate::shape::{Group, NodeIndex};
 
@@ -223,7 +223,7 @@ impl Driver {
                     advanced_at = heard_at;
                 }
                 () = tick(&mut self.ticks, &self.directory), if owed > 0 => {
-                    if self.has_waited_enough(&pace, heard_at, advanced_at) {
+                    if self.has_waited_enough(node, heard_at, advanced_at) {
                         return None;
                     }
                     is_suspect = self.directory.detector.suspects(node);
@@ -258,8 +258,9 @@ impl Driver {
         is_stream.then(|| self.search.clone().dial_at_leisure(self.group, leader).boxed())
     }
 
-    fn has_waited_enough(&self, pace: &Pace, heard_at: Instant, advanced_at: Instant) -> bool {
-        heard_at.elapsed() >= self.transfer.patience(pace.patience(CALL_TIMEOUT))
+    fn has_waited_enough(&self, node: NodeIndex, heard_at: Instant, advanced_at: Instant) -> bool {
+        heard_at.elapsed() >= self.transfer.patience(self.directory.patience(node, CALL_TIMEOUT))
+            && !self.directory.is_excused(node, heard_at.elapsed())
             || advanced_at.elapsed() >= self.transfer.patience(BUSY_MAX)
     }
 

@@ -350,8 +350,7 @@ impl Host {
             }
             Purpose::PlacementMap => self.context.serve_placement(caller).await,
             Purpose::Probes => {
-                // Behind a backlog of records, a node that is only busy would seem impaired.
-                let runtime = &self.context.runtimes[Tier::Journals as usize][0];
+                let runtime = self.context.probe_runtime.clone().unwrap_or_else(Handle::current);
                 let (detector, wall_ms) =
                     (self.context.directory.detector.clone(), self.context.wall_ms);
                 let serving = async move { detector.serve(caller.moved_here()?, wall_ms).await };

@@ -5,11 +5,11 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use leaseflow_net::streams::Opener;
 use leaseflow_protocol::store::Incarnation;
 use leaseflow_protocol::version::{ClusterVersion, Versions};
 use openraft::async_runtime::{WatchReceiver, WatchSender};
@@ -17,19 +17,26 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::Notify;
+use tokio::time::{Instant, timeout};
 
 use crate::control::placement::PlacementMap;
 use crate::fingerprint::Fingerprint;
 use crate::health::detector::Detector;
 use crate::membership::{Membership, Nodes};
+use crate::net::standing::Standing;
 use crate::net::timeouts::Pace;
-use crate::net::{Callee, Connection, DIAL_TIMEOUT, Network, Purpose, Service, Testimony, within};
+use crate::net::{
+    Callee, Connection, DIAL_TIMEOUT, Network, Purpose, Service, Testimony, late, within,
+};
 use crate::rollback::creation::Creation;
 use crate::rollback::startup::{self, Report, Reports};
 use crate::shape::{ClusterId, Group, Identity, NodeIndex, Shape};
 use crate::status::NodeStatus;
 use crate::storage::LogEnds;
 use crate::watch;
+
+/// One connection may be stuck, though the probes' is not.
+const LATENESS_MAX: Duration = Duration::from_secs(3);
 
 /// Clones learn together.
 #[derive(Clone)]
@@ -49,7 +56,7 @@ pub struct Directory {
     witnessed: Arc<Mutex<Testimony>>,
     placement: watch::Sender<Arc<PlacementMap>>,
     paces: Arc<Mutex<BTreeMap<NodeIndex, Arc<Pace>>>>,
-    pub(super) standing: Arc<Mutex<BTreeMap<NodeIndex, Opener>>>,
+    pub(super) standing: Arc<Mutex<BTreeMap<NodeIndex, Standing>>>,
 }
 
 impl Directory {
@@ -184,12 +191,37 @@ impl Directory {
         self.pace(node).patience(usual)
     }
 
+    /// Whether to keep a connection on which `node` has been silent for too long. To hang up on a node
+    /// that is only late costs it a handshake, and all that it was asked once more.
+    pub(crate) fn is_excused(&self, node: NodeIndex, silence: Duration) -> bool {
+        silence < LATENESS_MAX
+            && self.detector.is_only_late(node, self.patience(node, DIAL_TIMEOUT))
+    }
+
+    /// Waits for what `node` owes, for the usual time and for as long as it is excused.
+    pub(crate) async fn in_time<T>(
+        &self,
+        node: NodeIndex,
+        owed: impl Future<Output = io::Result<T>>,
+    ) -> io::Result<T> {
+        let (began, mut owed) = (Instant::now(), pin!(owed));
+        let usual = self.patience(node, DIAL_TIMEOUT);
+        let mut patience = usual;
+        loop {
+            match timeout(patience, &mut owed).await {
+                Ok(outcome) => return outcome,
+                Err(_) if self.is_excused(node, began.elapsed()) => patience = DIAL_TIMEOUT / 4,
+                Err(_) => return Err(late(usual)),
+            }
+        }
+    }
+
     pub(crate) fn pace(&self, node: NodeIndex) -> Arc<Pace> {
         self.paces.lock().entry(node).or_default().clone()
     }
 
     pub(crate) async fn dial(&self, index: NodeIndex, purpose: Purpose) -> io::Result<Connection> {
-        self.dial_over(self.open_stream(index, purpose), index, purpose).await
+        self.dial_over(self.open_stream(index, purpose).await?, index, purpose).await
     }
 
     /// With no `stream`, this opens a connection.
@@ -204,6 +236,7 @@ impl Directory {
         {
             return Err(io::ErrorKind::ConnectionRefused.into());
         }
+        self.detector.await_turn_to_dial().await;
         let address = self.address(index);
         let address = address.ok_or_else(|| io::Error::other(format!("no store node {index}")))?;
         let identity = Identity { cluster: self.cluster, shape: self.shape, index };
@@ -218,7 +251,7 @@ impl Directory {
             };
             connection.greet(self.spoken(), Some(to), purpose).await
         };
-        let dialed = pace.time(pace.patience(DIAL_TIMEOUT), dialing).await;
+        let dialed = pace.time(self.in_time(index, dialing)).await;
         if dialed.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::TimedOut) {
             if is_stream {
                 self.forget_standing(index);

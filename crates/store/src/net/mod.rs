@@ -410,6 +410,9 @@ pub(crate) async fn within<T>(
     limit: Duration,
     work: impl Future<Output = io::Result<T>>,
 ) -> io::Result<T> {
-    let late = || io::Error::new(io::ErrorKind::TimedOut, format!("no answer in {limit:?}"));
-    tokio::time::timeout(limit, work).await.map_err(|_| late())?
+    tokio::time::timeout(limit, work).await.map_err(|_| late(limit))?
+}
+
+fn late(waited: Duration) -> io::Error {
+    io::Error::new(io::ErrorKind::TimedOut, format!("no answer in {waited:?}"))
 }

@@ -7,15 +7,22 @@
 //! A stream has a greeting of its own, just as a connection does. So the node makes every check on
 //! what its caller knows by then, such as the last entry that it has witnessed.
 //!
+//! A client that was cut off, or paused, has lost these connections. Its sessions then share one
+//! dial to each node, and do not each make their own.
+//!
 //! Streams share a thread and a socket. So a session that lasts dials for itself, at its leisure.
 
 use std::convert::Infallible;
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
-use leaseflow_net::streams;
+use futures::FutureExt;
+use leaseflow_net::streams::{self, Opener};
 use leaseflow_protocol::version::ClusterVersion;
+use tokio::sync::Mutex;
 use tokio::sync::mpsc::Sender;
+use tokio::task::JoinHandle;
 use tokio::time::sleep;
 
 use crate::net::directory::Directory;
@@ -26,42 +33,64 @@ use crate::shape::NodeIndex;
 const DIAL_STAGGER: Duration = Duration::from_millis(20);
 const DIAL_PAUSE: Duration = Duration::from_millis(500);
 
+/// The connection to one node, and the task that drives it. Whoever dials it holds the lock.
+pub(super) type Standing = Arc<Mutex<Option<(Opener, JoinHandle<io::Result<()>>)>>>;
+
 impl Directory {
     /// Run it only while `node` is seen to answer, since an idle connection does not show that it is dead.
     pub(crate) async fn keep_standing(&self, node: NodeIndex) -> io::Result<Infallible> {
         let _forget = scopeguard::guard((), |()| self.forget_standing(node));
         loop {
             self.detector.pause(DIAL_PAUSE).await;
-            if self.detector.call_interval_ms() > 0
-                && self.placement().version() >= ClusterVersion::STREAMS
+            if let Some(standing) = self.standing_at(node)
+                && standing
+                    .try_lock()
+                    .is_ok_and(|it| it.as_ref().is_none_or(|it| it.1.is_finished()))
             {
                 sleep(DIAL_STAGGER * u32::from(node)).await;
-                self.stand(node).await.ok();
-                self.forget_standing(node);
+                self.stand(node, standing).await.ok();
             }
         }
     }
 
-    async fn stand(&self, node: NodeIndex) -> io::Result<()> {
-        let connection = self.dial(node, Purpose::Streams).await?;
+    /// `None` unless this is a client of a crowded store, and `node` is not known to be down.
+    fn standing_at(&self, node: NodeIndex) -> Option<Standing> {
+        let is_wanted = self.detector.call_interval_ms() > 0
+            && self.placement().version() >= ClusterVersion::STREAMS
+            && !self.detector.is_left_to_probes(node);
+        self.standing.lock().get(&node).filter(|_| is_wanted).cloned()
+    }
+
+    /// Dials unless the connection is there. All who need it meanwhile wait for that one handshake.
+    async fn stand(&self, node: NodeIndex, standing: Standing) -> io::Result<Opener> {
+        let mut standing = self.in_time(node, standing.lock().map(Ok)).await?;
+        if let Some((opener, _)) = standing.as_ref().filter(|(_, driver)| !driver.is_finished()) {
+            return Ok(opener.clone());
+        }
+        let connection = self.dial_over(None, node, Purpose::Streams).await?;
         let (opener, driver) = streams::connect(connection.into_bytes()).await?;
-        self.standing.lock().insert(node, opener);
-        driver.await
+        Ok(standing.insert((opener, tokio::spawn(driver))).0.clone())
     }
 
-    /// It closes with its last stream, and is then dialled again.
-    pub(super) fn forget_standing(&self, node: NodeIndex) {
-        self.standing.lock().remove(&node);
+    /// It closes with its last stream, and the next is dialled when it is needed.
+    pub(crate) fn forget_standing(&self, node: NodeIndex) {
+        self.standing.lock().insert(node, Standing::default());
     }
 
-    /// Only for what all clients ask at once when a leader is lost.
-    pub(super) fn open_stream(&self, node: NodeIndex, purpose: Purpose) -> Option<Connection> {
-        use Purpose::{PlacementMap, Replica, Status};
-        let (Replica(_, Service::Requests(_)) | PlacementMap | Status) = purpose else {
-            return None;
+    /// Only for what all clients ask at once when a leader is lost, or when they return.
+    pub(super) async fn open_stream(
+        &self,
+        node: NodeIndex,
+        purpose: Purpose,
+    ) -> io::Result<Option<Connection>> {
+        use Purpose::{PlacementMap, Replica, Status, Testimony};
+        let (Replica(_, Service::Requests(_)) | PlacementMap | Status | Testimony, Some(standing)) =
+            (purpose, self.standing_at(node))
+        else {
+            return Ok(None);
         };
-        let stream = self.standing.lock().get(&node).cloned()?.open().ok()?;
-        Some(Connection { is_stream: true, ..Connection::over(stream) })
+        let stream = self.stand(node, standing).await?.open().ok();
+        Ok(stream.map(|stream| Connection { is_stream: true, ..Connection::over(stream) }))
     }
 }
 

@@ -50,14 +50,10 @@ impl Pace {
         recent.map_or(Duration::ZERO, |(length, _)| length)
     }
 
-    /// Makes a dial, and notes how long it took if it succeeds within `limit`.
-    pub(crate) async fn time<T>(
-        &self,
-        limit: Duration,
-        dial: impl Future<Output = io::Result<T>>,
-    ) -> io::Result<T> {
+    /// Makes a dial, and notes how long it took if it succeeds.
+    pub(crate) async fn time<T>(&self, dial: impl Future<Output = io::Result<T>>) -> io::Result<T> {
         let began = Instant::now();
-        let dialed = within(limit, dial).await?;
+        let dialed = dial.await?;
         *self.last_dial.lock() = began.elapsed();
         Ok(dialed)
     }
@@ -72,7 +68,7 @@ impl Pace {
             let _alone = alone;
             // The first is not timed, since it may only have waited out a pause or a cut.
             let is_heard = within(PATIENCE_MAX, dial()).await.is_ok();
-            if !is_heard || self.time(PATIENCE_MAX, dial()).await.is_err() {
+            if !is_heard || self.time(within(PATIENCE_MAX, dial())).await.is_err() {
                 *self.last_dial.lock() = Duration::ZERO;
             }
         });

@@ -43,6 +43,9 @@ pub struct Context {
     pub runtimes: [Vec<Handle>; 2],
     /// Dealt out to the connections for claims, which so never wait for an entry to be applied.
     pub claim_runtimes: Vec<Handle>,
+    /// Answers probes. Behind any other work, a node that is only busy would seem impaired.
+    /// A simulation has no other thread.
+    pub probe_runtime: Option<Handle>,
     pub epochs: Epochs,
     pub started: Instant,
     pub wall_ms: fn() -> u64,

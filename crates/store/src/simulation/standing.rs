@@ -4,12 +4,12 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, pending};
 use leaseflow_contract::insist;
 use leaseflow_protocol::store::{MetaRequest, Request};
 use leaseflow_protocol::version::ClusterVersion;
 use openraft::EntryPayload;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::leader_changes::{await_more, call_for_ever, claim};
 use super::markers::{JOURNALS, incarnation, with_a_bystander};
@@ -72,6 +72,29 @@ fn a_node_that_is_down_is_dialled_only_by_probes_and_seldom() {
     let dials = CLIENT_DIALS.take().iter().filter(|address| *address == "store-0").count();
     assert!((10..=50).contains(&dials), "{dials}");
     done.iter().for_each(|done| await_more(&mut world, done));
+}
+
+#[test]
+fn a_node_that_was_down_is_used_again_by_a_worker_that_has_testimony_for_it() {
+    let (mut world, is_down) = (settled(), Rc::new(Cell::new(false)));
+    add_crowd(&mut world, 1);
+    let told = is_down.clone();
+    world.add_client(async move |client| {
+        let worker = client.successor().await.unwrap();
+        insist(&worker, append(1)).await;
+        loop {
+            told.set(worker.directory.detector.is_left_to_probes(0));
+            sleep(Duration::from_millis(100)).await;
+        }
+    });
+    world.run_for(3000);
+    world.end_process(0);
+    world.run_for(2000);
+    assert!(is_down.get());
+    world.nodes[0].has_exited.set(false);
+    world.sim.bounce("store-0");
+    world.run_for(3000);
+    assert!(!is_down.get());
 }
 
 /// A journal takes no append out of turn, so the appends show that the calls stayed in order.
@@ -172,4 +195,49 @@ fn the_last_release_is_offered_no_standing_connection() {
     });
     world.run_for(5000);
     assert_eq!(CLIENT_DIALS.take(), [""; 0]);
+}
+
+#[test]
+fn a_crowd_waits_longer_for_a_node_that_answers_its_probes_but_not_for_ever() {
+    let (mut world, waits) = (settled(), Rc::new(Cell::new(Vec::new())));
+    add_crowd(&mut world, 1);
+    let told = waits.clone();
+    world.add_client(async move |client| {
+        client.status().await;
+        sleep(Duration::from_secs(3)).await;
+        let waited_ms = async || {
+            let began = Instant::now();
+            client.directory.in_time::<()>(1, pending()).await.unwrap_err();
+            began.elapsed().as_millis() / 500 * 500
+        };
+        let while_heard = waited_ms().await;
+        turmoil::partition_oneway("store-1", "client-4");
+        told.set(vec![while_heard, waited_ms().await]);
+    });
+    world.run_for(9000);
+    assert_eq!(waits.take(), [3000, 1000]);
+}
+
+#[test]
+fn a_worker_that_was_cut_off_is_still_in_a_crowd_and_its_sessions_share_one_dial_to_each_node() {
+    let (mut world, dials) = (settled(), Rc::new(Cell::new(None)));
+    add_crowd(&mut world, 1);
+    let told = dials.clone();
+    world.add_client(async move |client| {
+        client.status().await;
+        sleep(Duration::from_secs(3)).await;
+        CLIENT_DIALS_HANG.set(true);
+        let nodes = ["store-0", "store-1", "store-2"];
+        nodes.iter().for_each(|node| turmoil::partition("client-4", *node));
+        sleep(Duration::from_secs(5)).await;
+        nodes.iter().for_each(|node| turmoil::repair("client-4", *node));
+        CLIENT_DIALS_HANG.set(false);
+        CLIENT_DIALS.take();
+        let ask = |_| client.directory.ask::<NodeStatus>(1, Purpose::Status);
+        assert!(join_all((0..20).map(ask)).await.iter().all(Result::is_ok));
+        told.set(Some(CLIENT_DIALS.take().iter().filter(|it| *it == "store-1").count()));
+    });
+    world.run_for(10_000);
+    // Its probes may have dialled meanwhile.
+    assert!(matches!(dials.get(), Some(1 | 2)), "{dials:?}");
 }

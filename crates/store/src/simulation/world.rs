@@ -56,7 +56,7 @@ pub(super) struct SimulatedNode {
     pub saving_placement: RefCell<Arc<tokio::sync::Mutex<()>>>,
     killed: Notify,
     /// Whether its machine runs on without it.
-    has_exited: Cell<bool>,
+    pub has_exited: Cell<bool>,
     /// Whether it is meant to find, once, that it took part with an old disk, and so to restart.
     pub may_restart: Cell<bool>,
     /// Whether it has stopped in order to start again.
@@ -199,6 +199,7 @@ impl World {
                 cache_budget: CacheBudget::new(16 << 10, identity.shape),
                 runtimes: Default::default(),
                 claim_runtimes: Vec::new(),
+                probe_runtime: None,
                 epochs: Default::default(),
                 started: tokio::time::Instant::now(),
                 wall_ms: wall_clock_of(index),

@@ -4,11 +4,14 @@
 //! two to each leader. If all of 30 nodes were gateways, the second kind would be 900, and nearly
 //! every key would have a packet to itself again. So in a large store only some nodes are.
 
+use std::mem;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::Detector;
+use super::{Detector, PROBE_TIMEOUT, State};
+use crate::leadership::nonce;
 use crate::shape::NodeIndex;
 
 /// So many clients for each gateway add a millisecond to the call interval. A gateway then gets at
@@ -44,7 +47,25 @@ pub(crate) fn gateway_for<N: Copy>(
         .copied()
 }
 
+impl State {
+    /// Nodes hang up on a client that has been paused for long, and its neighbours were probably
+    /// paused with it. So it returns at random, within a second for each millisecond of the interval.
+    pub(super) fn turn_to_dial(&mut self, call_interval_ms: u64) -> Option<Instant> {
+        let ((seen_at, turn), now) = (self.running.as_mut()?, Instant::now());
+        if now >= mem::replace(seen_at, now) + 2 * PROBE_TIMEOUT && call_interval_ms > 0 {
+            *turn = now + Duration::from_millis(nonce() % (1000 * call_interval_ms));
+        }
+        Some(*turn).filter(|turn| *turn > now)
+    }
+}
+
 impl Detector {
+    /// Waits only in a crowd's client that has just woken from a long pause.
+    pub(crate) async fn await_turn_to_dial(&self) {
+        let turn = self.lock().turn_to_dial(self.call_interval_ms());
+        OptionFuture::from(turn.map(sleep_until)).await;
+    }
+
     /// Has this node ask for an operator's interval, however many clients it has.
     pub(crate) fn fix_call_interval(&self, interval_ms: Option<u64>) {
         self.lock().fixed_call_interval_ms = interval_ms;
@@ -53,6 +74,12 @@ impl Detector {
     /// Whether only probes should dial `node`: it refused the last, and a crowd's dials would add up.
     pub(crate) fn is_left_to_probes(&self, node: NodeIndex) -> bool {
         self.call_interval_ms() > 0 && self.lock().links.get(&node).is_some_and(|it| it.is_down)
+    }
+
+    /// Whether this is a crowd, in which `node` has answered a probe in the last `period`.
+    pub(crate) fn is_only_late(&self, node: NodeIndex, period: Duration) -> bool {
+        let answered_at = || self.lock().links.get(&node)?.answered_at;
+        self.call_interval_ms() > 0 && answered_at().is_some_and(|at| at.elapsed() < period)
     }
 
     /// Sleeps for about `period`. In a crowd, the checks of all of a process's links share a wake-up.
@@ -95,6 +122,29 @@ mod tests {
             let (least, most) = shares.values().minmax().into_option().unwrap();
             assert!(shares.len() == GATEWAYS_MIN / 3 && 3 * least >= 2 * most, "{shares:?}");
             assert!(shares.keys().all(|node| node.unwrap() / 10 == zone), "{shares:?}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_crowds_clients_return_one_by_one_and_only_from_a_long_pause() {
+        let waits_ms = async |interval_ms, is_node, paused_ms| {
+            let waits = join_all((0..100).map(async |_| {
+                let detector = Detector::default();
+                detector.fix_call_interval(Some(interval_ms));
+                detector.end_round(is_node);
+                sleep(Duration::from_millis(paused_ms)).await;
+                let woke = Instant::now();
+                detector.await_turn_to_dial().await;
+                woke.elapsed().as_millis()
+            }));
+            waits.await.into_iter().minmax().into_option().unwrap()
+        };
+        let (least, most) = waits_ms(3, false, 4000).await;
+        assert!(least < 1000 && (2000..=3000).contains(&most), "{least} to {most}");
+        for (interval_ms, is_node, paused_ms) in
+            [(0, false, 4000), (3, true, 4000), (3, false, 3900)]
+        {
+            assert_eq!(waits_ms(interval_ms, is_node, paused_ms).await, (0, 0));
         }
     }
 

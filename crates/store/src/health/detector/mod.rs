@@ -75,8 +75,12 @@ struct State {
     links: BTreeMap<NodeIndex, Link>,
     /// At a node: each client's last probe, by the number of its connection.
     opinions: BTreeMap<u64, Opinion>,
+    /// At a node: the connections on which clients probe it. A crowd is no smaller for being late.
+    clients: BTreeSet<u64>,
     clocks: Clocks,
     fixed_call_interval_ms: Option<u64>,
+    /// At a client: when it was last seen to run, and from when it may dial.
+    running: Option<(Instant, Instant)>,
 }
 
 struct Opinion {
@@ -91,6 +95,7 @@ struct Link {
     round_trips: [Duration; WINDOW],
     least_round_trip: Option<Duration>,
     unanswered_since: Option<Instant>,
+    answered_at: Option<Instant>,
     lag: Lag,
     /// Whether the last dial was refused, as by a machine whose node is not running.
     is_down: bool,
@@ -125,6 +130,7 @@ impl Link {
     fn record_answer(&mut self, round_trip: Duration) {
         self.round_trips.rotate_right(1);
         (self.round_trips[0], self.unanswered_since) = (round_trip, None);
+        self.answered_at = Some(Instant::now());
         self.least_round_trip = Some(round_trip.min(self.least_round_trip.unwrap_or(round_trip)));
     }
 
@@ -150,15 +156,20 @@ impl State {
         silent.map(|(node, _)| *node).collect()
     }
 
+    fn answering_or_all(&self) -> impl Iterator<Item = &Link> {
+        let is_any_answering = self.links.values().any(Link::is_answering);
+        self.links.values().filter(move |link| link.is_answering() || !is_any_answering)
+    }
+
     /// What a node asks of its clients.
     fn own_call_interval_ms(&self) -> u64 {
-        let usual_ms = crowd::call_interval_ms(self.opinions.len(), self.links.len() + 1);
+        let usual_ms = crowd::call_interval_ms(self.clients.len(), self.links.len() + 1);
         self.fixed_call_interval_ms.unwrap_or(usual_ms)
     }
 
-    /// The longest that any node asks for.
+    /// The longest that any node asks for. A process that hears none goes by what they last said.
     fn call_interval_ms(&self) -> u64 {
-        let asked = self.links.values().map(|link| link.call_interval_ms);
+        let asked = self.answering_or_all().map(|link| link.call_interval_ms);
         asked.fold(self.own_call_interval_ms(), u64::max).min(crowd::CALL_INTERVAL_MS_MAX)
     }
 }
@@ -174,6 +185,10 @@ impl Detector {
         state.opinions.retain(|_, opinion| opinion.heard_at.elapsed() < OPINION_LIFETIME);
         let nodes = state.links.len() + usize::from(is_node);
         state.judge(nodes);
+        if !is_node {
+            state.running.get_or_insert((Instant::now(), Instant::now()));
+            state.turn_to_dial(self.call_interval_ms());
+        }
         state.clocks.step(Instant::now());
         self.call_interval_ms.store(state.call_interval_ms(), Ordering::Relaxed);
     }
@@ -261,6 +276,7 @@ impl Detector {
         wall_ms: fn() -> u64,
     ) -> io::Result<()> {
         let number = self.connections.fetch_add(1, Ordering::Relaxed);
+        let _leave = scopeguard::guard((), |()| _ = self.lock().clients.remove(&number));
         loop {
             let Probe { suspects, silent, crossing, padding } =
                 within(2 * PROBE_TIMEOUT, prober.receive()).await?;
@@ -268,6 +284,7 @@ impl Detector {
                 prober.admit_client()?;
                 let opinion = Opinion { heard_at: Instant::now(), suspects, silent };
                 self.lock().opinions.insert(number, opinion);
+                self.lock().clients.insert(number);
                 self.crossings.record_news(crossing);
             }
             let interval_ms = self.lock().own_call_interval_ms();

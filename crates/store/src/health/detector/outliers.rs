@@ -143,9 +143,7 @@ impl State {
 
     fn median(&self, measure: impl Fn(&Link) -> Duration) -> Option<Duration> {
         // With one node of three dead, the median would otherwise be the slower of the other two.
-        let is_any_answering = self.links.values().any(Link::is_answering);
-        let compared = self.links.values().filter(|link| link.is_answering() || !is_any_answering);
-        let mut sorted = compared.map(measure).sorted();
+        let mut sorted = self.answering_or_all().map(measure).sorted();
         sorted.nth(sorted.len().saturating_sub(1) / 2)
     }
 }

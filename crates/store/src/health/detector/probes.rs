@@ -43,12 +43,14 @@ impl Directory {
     }
 
     async fn keep_probing(&self, node: NodeIndex, is_client: bool) -> Infallible {
+        if is_client {
+            self.forget_standing(node);
+        }
         loop {
             if self.is_in_use(node) {
                 let Err(error) = self.probe(node, is_client).await;
                 let is_down = error.kind() == io::ErrorKind::ConnectionRefused;
-                self.detector
-                    .change(node, |link| (link.is_down, link.call_interval_ms) = (is_down, 0));
+                self.detector.change(node, |link| link.is_down = is_down);
             } else {
                 self.detector.lock().links.remove(&node);
             }

@@ -284,7 +284,9 @@ impl End {
     async fn watch(&self) -> Option<()> {
         let (mut heard, mut heard_at, mut idle_rounds) = (0, Instant::now(), 0);
         let usual = || self.directory.patience(self.node, CALL_TIMEOUT);
-        while heard_at.elapsed() < self.with_link(|link| link.transfer)?.patience(usual()) {
+        while heard_at.elapsed() < self.with_link(|link| link.transfer)?.patience(usual())
+            || self.directory.is_excused(self.node, heard_at.elapsed())
+        {
             self.directory.detector.pause(PING_INTERVAL).await;
             self.router.upgrade()?.links.state.lock().gateway.take_if(|node| *node == self.node);
             self.with_link(|link| {
