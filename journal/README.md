@@ -104,6 +104,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [The engine in parts](engine-shape.md): a pipelined hot chain, streamed write-backs, and what the thread costs
 - [A crowd on one machine](crowd.md)
 - [Dials that feed a collapse](dial-storms.md)
+- [A crowd that is late](lateness.md): two loops that make more work of lateness, and a zone's return
 - [A silent zone, and its return](silent-zones.md)
 - [Hundreds of workers](hundreds-of-workers.md): an overload that did not end, what a thin worker costs, and where its waits come from
 - [A failover that opens no connection](standing-connections.md): streams on a standing connection, against spare connections

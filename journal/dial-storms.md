@@ -57,6 +57,8 @@ Each was tried once or twice, so only a large gain would have shown.
 
 ## What is left
 
+[The next entry](lateness.md) takes most of these up.
+
 - **A thawed worker opens about 55 connections to the store within two seconds.** Its standing connections are gone, so its sessions dial for themselves, 20 to 35 times. They could wait for the standing connection.
 - **The nodes that are replaced as slow are nearly always 0 to 2**, which we take to hold the meta group. They answer probes on its thread. In one return that had 11 such attempts, p99 stayed over a second for 8 s.
   With probes on the thread for claims, nodes 4, 8 and 9 were named instead, and node 2 twice. Probes need a thread of their own.
