@@ -6,6 +6,9 @@
 //! A job that cannot run is set aside, and its keys are promised to it. It is looked at again only
 //! when one of those comes back, so a long backlog costs nothing while other work goes past it. Nobody
 //! tells the queue of a job that has left: that is found out when its turn comes.
+//!
+//! A hot key comes back for every part. So the rest of its backlog waits *behind* that key, and each
+//! job there is looked at only once the one before it has got past.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -14,8 +17,8 @@ use super::job::Job;
 use crate::ids::{JobId, LineId, Map, Priority};
 use crate::leases::{Leases, Stage};
 
-/// Beyond this many, jobs that are set aside get no promises, and are only checked for the one key
-/// that last held them up.
+/// Beyond this many, jobs that are set aside get no promises, and wait behind the one key that last
+/// held them up.
 const PROMISES_MAX: usize = 32;
 
 type Rank = (u64, Priority, JobId);
@@ -23,6 +26,7 @@ type Rank = (u64, Priority, JobId);
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Item {
     rank: Rank,
+    /// The key that it was first behind. It stands for the others there.
     blocker: Option<LineId>,
 }
 
@@ -50,7 +54,9 @@ enum Readiness {
 pub(super) struct Queue {
     /// A heap, so that a batch costs no more to find behind a long backlog.
     unexamined: BinaryHeap<Reverse<Item>>,
-    set_aside: Vec<Item>,
+    set_aside: Vec<Rank>,
+    behind: Map<LineId, BinaryHeap<Reverse<Rank>>>,
+    behind_count: usize,
     /// The first of those jobs for each of their keys.
     promised: Map<LineId, Rank>,
     /// Jobs that turned out to have lost a key.
@@ -60,7 +66,7 @@ pub(super) struct Queue {
 impl Queue {
     /// Some may have left, or be counted twice.
     pub(super) fn len(&self) -> usize {
-        self.unexamined.len() + self.set_aside.len()
+        self.unexamined.len() + self.set_aside.len() + self.behind_count
     }
 
     pub(super) fn unexamined(&self) -> usize {
@@ -79,8 +85,29 @@ impl Queue {
 
     /// Has the jobs that were set aside looked at again.
     pub(super) fn reconsider(&mut self) {
-        self.unexamined.extend(self.set_aside.drain(..).map(Reverse));
+        let set_aside = self.set_aside.drain(..);
+        self.unexamined.extend(set_aside.map(|rank| Reverse(Item { rank, blocker: None })));
         self.promised.clear();
+        for line in Vec::from_iter(self.behind.keys().copied()) {
+            self.bring_forward(line);
+        }
+    }
+
+    /// Has the first job behind a key looked at.
+    fn bring_forward(&mut self, line: LineId) {
+        let Some(ranks) = self.behind.get_mut(&line) else { return };
+        let Reverse(rank) = ranks.pop().expect("a key is listed only while jobs are behind it");
+        if ranks.is_empty() {
+            self.behind.remove(&line);
+        }
+        self.behind_count -= 1;
+        self.unexamined.push(Reverse(Item { rank, blocker: Some(line) }));
+    }
+
+    fn put_behind(&mut self, line: LineId, rank: Rank) {
+        self.promised.entry(line).or_insert(rank);
+        self.behind.entry(line).or_default().push(Reverse(rank));
+        self.behind_count += 1;
     }
 
     /// Takes out the first jobs that can run, of those that `is_eligible`.
@@ -93,45 +120,37 @@ impl Queue {
         now_ms: u64,
     ) -> Vec<JobId> {
         let mut batch = Vec::with_capacity(self.unexamined.len().min(jobs_max));
-        let mut passed_over = Vec::new();
+        let (mut passed_over, mut last) = (Vec::new(), None);
         while batch.len() < jobs_max
-            && let Some(item @ Item { rank: rank @ (.., job), .. }) = self.pop_first()
+            && let Some(Reverse(Item { rank: rank @ (.., job), blocker })) = self.unexamined.pop()
         {
-            let readiness = match item.blocker {
-                Some(line)
-                    if self.set_aside.len() >= PROMISES_MAX
-                        && (leases.is_running(line) || self.is_promised_before(line, rank)) =>
-                {
-                    Readiness::Blocked(Some(line))
+            let has_promises_left = self.set_aside.len() < PROMISES_MAX;
+            if let Some(line) = blocker {
+                let is_held_up = leases.is_running(line) || self.is_promised_before(line, rank);
+                if is_held_up && !has_promises_left {
+                    self.put_behind(line, rank);
+                    continue;
                 }
-                _ => self.judge(leases, rank, target, &is_eligible, now_ms),
-            };
-            match readiness {
+                self.bring_forward(line);
+            }
+            // A job that was pushed twice comes out once.
+            if last.replace(rank) == Some(rank) {
+                continue;
+            }
+            match self.judge(leases, rank, target, &is_eligible, now_ms) {
                 Readiness::Gone => {}
                 Readiness::Preempted => self.preempted.push(job),
-                Readiness::PassedOver => passed_over.push(Reverse(item)),
+                Readiness::PassedOver => passed_over.push(Reverse(Item { rank, blocker: None })),
                 Readiness::Runnable => batch.push(job),
-                Readiness::Blocked(blocker) => {
-                    if self.set_aside.len() < PROMISES_MAX || blocker.is_none() {
-                        self.promise(leases, rank);
-                    } else if let Some(line) = blocker {
-                        self.promised.entry(line).or_insert(rank);
-                    }
-                    self.set_aside.push(Item { rank, blocker });
+                Readiness::Blocked(Some(line)) if !has_promises_left => self.put_behind(line, rank),
+                Readiness::Blocked(_) => {
+                    self.promise(leases, rank);
+                    self.set_aside.push(rank);
                 }
             }
         }
         self.unexamined.extend(passed_over);
         batch
-    }
-
-    /// A job that was pushed twice comes out once.
-    fn pop_first(&mut self) -> Option<Item> {
-        let Reverse(first) = self.unexamined.pop()?;
-        while self.unexamined.peek().is_some_and(|Reverse(next)| next.rank == first.rank) {
-            self.unexamined.pop();
-        }
-        Some(first)
     }
 
     fn judge(
