@@ -5,10 +5,12 @@
 //! by Little's law. What is queued beyond that is refused at once, and later excess as it arrives.
 //!
 //! - Delay is taken from jobs that end. A stall ends none, so its backlog is taken in.
-//! - A queue that is shrinking by itself is left alone, however long it is.
+//! - A queue that is shrinking by itself is left alone, however long it is. One that shrinks only
+//!   between bursts, each of which leaves it longer, is growing.
 //! - The limit falls only while the queue stands. If that empties between bursts, what was finished
 //!   says nothing of what could be, so the limit rises.
 //! - It is lifted by degrees. Otherwise one lull would let in a burst, only for that to be dropped.
+//!   For the same reason it outlasts a short time with no jobs at all.
 
 use std::mem;
 
@@ -17,6 +19,8 @@ pub(super) const INTERVAL_MS: u64 = 100;
 pub(super) const BACKLOG_JOBS_MAX: usize = 1 << 14;
 /// The interval in which a stall ends looks like an overload. The next does not.
 const BAD_INTERVALS_MIN: u32 = 2;
+/// A limit outlasts so many intervals with no arrivals.
+const IDLE_INTERVALS_MAX: u32 = 10;
 
 /// What has been seen since the last review.
 #[derive(Default)]
@@ -33,6 +37,10 @@ struct Interval {
 pub(super) struct Codel {
     interval: Interval,
     bad_intervals: u32,
+    /// The longest that it has grown to since it began to stand.
+    peak: Option<usize>,
+    /// Since the last interval in which its limit was reached.
+    has_emptied: bool,
     limit: Option<usize>,
     /// The limit is what another worker had room for.
     is_remote: bool,
@@ -55,6 +63,11 @@ impl Codel {
         self.in_service
     }
 
+    /// After how many intervals with no arrivals it has nothing worth remembering.
+    pub(super) fn idle_intervals_max(&self) -> u32 {
+        if self.limit.is_some() && !self.is_remote { IDLE_INTERVALS_MAX } else { 1 }
+    }
+
     /// How many of a queue that is still growing should be dropped.
     pub(super) fn excess(&self, jobs: usize) -> usize {
         let limit = self.limit.filter(|_| self.bad_intervals >= BAD_INTERVALS_MIN);
@@ -66,6 +79,7 @@ impl Codel {
     }
 
     pub(super) fn record_length(&mut self, jobs: usize) {
+        self.has_emptied |= jobs == 0;
         self.interval.was_limit_reached |= self.limit.is_some_and(|limit| jobs >= limit);
     }
 
@@ -105,9 +119,15 @@ impl Codel {
         let Some(delay_ms) = interval.delay_min_ms else { return };
         let is_standing = delay_ms > target_ms;
         let is_bad = is_standing && jobs >= interval.jobs_at_start;
-        self.bad_intervals = if is_bad { self.bad_intervals.saturating_add(1) } else { 0 };
+        self.bad_intervals = match self.peak {
+            _ if !is_bad => 0,
+            Some(peak) if jobs >= peak => BAD_INTERVALS_MIN,
+            _ => self.bad_intervals.saturating_add(1),
+        };
+        self.peak = self.peak.max(is_bad.then_some(jobs)).filter(|_| is_standing);
         let is_reached = self.limit.is_some() && interval.was_limit_reached;
-        let is_cut = self.bad_intervals >= BAD_INTERVALS_MIN || is_standing && is_reached;
+        let stays_full = is_reached && !mem::take(&mut self.has_emptied);
+        let is_cut = self.bad_intervals >= BAD_INTERVALS_MIN || is_standing && stays_full;
 
         let (elapsed_ms, finished) =
             ((now_ms - interval.began_ms).max(1) as f32, interval.finished as f32);

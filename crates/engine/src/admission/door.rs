@@ -74,6 +74,8 @@ pub(super) struct Door {
     turns: VecDeque<QueueName>,
     /// Those that have had no room in this round of turns.
     passed_over: Vec<QueueName>,
+    /// Whether any queue may be for a party. A full worker asks that for each key of each job.
+    has_party_queues: bool,
 }
 
 impl Door {
@@ -82,7 +84,8 @@ impl Door {
     }
 
     pub(super) fn has_queue(&self, name: QueueName) -> bool {
-        !self.is_empty() && self.queues.get(&name).is_some_and(|queue| queue.is_listed)
+        let may_have = if name.1.is_some() { self.has_party_queues } else { !self.is_empty() };
+        may_have && self.queues.get(&name).is_some_and(|queue| queue.is_listed)
     }
 
     pub(super) fn is_moving(&self, name: QueueName, now_ms: u64) -> bool {
@@ -105,6 +108,7 @@ impl Door {
             return false;
         }
         queue.jobs.push_back((job, now_ms));
+        self.has_party_queues |= name.1.is_some();
         if !mem::replace(&mut queue.is_listed, true) {
             self.turns.push_back(name);
         }
@@ -160,6 +164,8 @@ impl Door {
             queue.is_listed || queue.is_moving(now_ms)
         });
         self.turns.retain(|name| self.queues.get(name).is_some_and(|queue| queue.is_listed));
+        self.has_party_queues =
+            self.queues.iter().any(|(name, it)| name.1.is_some() && it.is_listed);
         dropped
     }
 }

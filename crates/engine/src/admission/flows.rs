@@ -102,7 +102,8 @@ struct Flow {
     committing: usize,
     bytes: usize,
     account: Account,
-    is_idle: bool,
+    /// The reviews since its last arrival.
+    idle_intervals: u32,
     /// The least start tag that its next job may have.
     next_tag: u64,
     /// How to tell its requests before they are parsed, once one has been refused.
@@ -203,7 +204,7 @@ impl Admission {
             self.count_arrival(index, arrival.workflow);
         }
         let flow = &mut self.flows[index];
-        flow.is_idle = false;
+        flow.idle_intervals = 0;
         if flow.bytes >= self.bytes_max.saturating_sub(self.bytes)
             || flow.jobs + flow.committing >= BACKLOG_JOBS_MAX
         {
@@ -277,7 +278,7 @@ impl Admission {
                     committing: 0,
                     bytes: 0,
                     account: Account::default(),
-                    is_idle: false,
+                    idle_intervals: 0,
                     next_tag: 0,
                     classifier: None,
                     unmixed_arrivals: 0,
@@ -552,7 +553,8 @@ impl Admission {
             flow.forwarded_by.retain(|_, jobs| *jobs > 0);
             flow.codel.review(flow.jobs, self.delay_target_ms, limit_min, now_ms);
             flow.classifier.take_if(|_| flow.codel.limit().is_none());
-            let is_over = mem::replace(&mut flow.is_idle, true) && flow.bytes == 0;
+            flow.idle_intervals = flow.idle_intervals.saturating_add(1);
+            let is_over = flow.idle_intervals > flow.codel.idle_intervals_max() && flow.bytes == 0;
             if is_over {
                 self.by_name.remove(&flow.name);
             }

@@ -343,6 +343,32 @@ fn a_lull_in_a_flood_does_not_let_the_next_burst_in() {
     assert!(burst.refused > 3 * BACKLOG_MAX, "{burst:?}");
 }
 
+/// Sends one key four times what it can do, in a burst every `period` ticks. Gives how many were
+/// admitted and then dropped, and the most that were inside.
+fn offer_bursts(world: &mut World, period: usize, count: usize) -> (usize, usize) {
+    let (mut admitted, mut jobs_max) = (Vec::new(), 0);
+    for _ in 0..count {
+        let burst = (0..4 * BATCH_JOBS * period).map(|_| world.submit(A, "add", &["hot"], None));
+        let burst = Vec::from_iter(burst);
+        world.settle();
+        admitted.extend(burst.into_iter().filter(|it| world.answer(*it).is_none()));
+        jobs_max = jobs_max.max(world.gauges(A).jobs);
+        offer(world, Kind::Results, period, []);
+    }
+    admitted.retain(|it| world.answer(*it).is_some_and(Answer::is_overloaded));
+    (admitted.len(), jobs_max)
+}
+
+#[test]
+fn a_flood_that_comes_in_bursts_is_refused_as_it_arrives_and_builds_no_backlog() {
+    const PERIOD: usize = 30;
+    let mut world = small_world();
+    offer(&mut world, Kind::Results, 100, [(A, "hot", 2)]);
+    offer_bursts(&mut world, PERIOD, 5);
+    let (dropped, jobs_max) = offer_bursts(&mut world, PERIOD, 20);
+    assert!(dropped < BACKLOG_MAX && jobs_max < 2 * BATCH_JOBS * PERIOD, "{dropped}, {jobs_max}");
+}
+
 #[test]
 fn one_of_a_few_workers_turns_nothing_away_for_a_link_that_is_only_slow() {
     let mut world = World::new();
