@@ -182,7 +182,9 @@ impl Responder {
         if !self.may_read && matches!(answer, Answer::IdReused { .. }) {
             answer = Answer::Refused(Problem::id_reused());
         }
-        if answer.is_overloaded() && !matches!(self.reply_to, ReplyTo::Step(_)) {
+        // Advice that was held back would leave its client's next requests to make the same hop.
+        let is_urgent = advice.is_some() && matches!(self.reply_to, ReplyTo::Batch { .. });
+        if answer.is_overloaded() && !is_urgent && !matches!(self.reply_to, ReplyTo::Step(_)) {
             let Self { reply_to, received, timeout_ms, .. } = self;
             shell.refusals.send(reply_to, answer, received, timeout_ms, &shell.metrics);
         } else {

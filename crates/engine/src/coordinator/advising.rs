@@ -16,7 +16,11 @@ impl Coordinator {
     /// Gives any advice that should go with a job's answer.
     #[inline]
     pub(super) fn advise(&mut self, job: &Job, answer: &Answer) {
-        let (Origin::Client(ticket), Answer::Decided { .. }) = (job.origin, answer) else { return };
+        let Origin::Client(ticket) = job.origin else { return };
+        // A full holder refuses for far less than a hop costs, so the route to it is still right.
+        if !matches!(answer, Answer::Decided { .. }) && !answer.is_overloaded() {
+            return;
+        }
         let (submission, mut advice) = (&*job.task.submission, None);
         if submission.priority.seed.is_multiple_of(RUNS_PER_RETRACTION) {
             advice = self.retraction(submission);

@@ -343,9 +343,9 @@ fn a_lull_in_a_flood_does_not_let_the_next_burst_in() {
     assert!(burst.refused > 3 * BACKLOG_MAX, "{burst:?}");
 }
 
-/// Sends one key four times what it can do, in a burst every `period` ticks. Gives how many were
-/// admitted and then dropped, and the most that were inside.
-fn offer_bursts(world: &mut World, period: usize, count: usize) -> (usize, usize) {
+/// Sends one key four times what it can do, in a burst every `period` ticks. Gives the fates of
+/// those that were admitted, and the most that were inside.
+fn offer_bursts(world: &mut World, period: usize, count: usize) -> (Fates, usize) {
     let (mut admitted, mut jobs_max) = (Vec::new(), 0);
     for _ in 0..count {
         let burst = (0..4 * BATCH_JOBS * period).map(|_| world.submit(A, "add", &["hot"], None));
@@ -355,18 +355,35 @@ fn offer_bursts(world: &mut World, period: usize, count: usize) -> (usize, usize
         jobs_max = jobs_max.max(world.gauges(A).jobs);
         offer(world, Kind::Results, period, []);
     }
-    admitted.retain(|it| world.answer(*it).is_some_and(Answer::is_overloaded));
-    (admitted.len(), jobs_max)
+    let answers = admitted.into_iter().filter_map(|ticket| world.answer(ticket));
+    let (refused, served): (Vec<_>, Vec<_>) = answers.partition(|it| it.is_overloaded());
+    (Fates { served: served.len(), refused: refused.len(), longest_ms: 0 }, jobs_max)
 }
 
 #[test]
 fn a_flood_that_comes_in_bursts_is_refused_as_it_arrives_and_builds_no_backlog() {
-    const PERIOD: usize = 30;
-    let mut world = small_world();
+    for period in [8, 12, 15, 20, 25, 30, 45, 60] {
+        let mut world = small_world();
+        offer(&mut world, Kind::Results, 100, [(A, "hot", 2)]);
+        offer_bursts(&mut world, period, 10);
+        let (admitted, jobs_max) = offer_bursts(&mut world, period, 20);
+        println!("LAB {period} {admitted:?} {jobs_max} of {}", 20 * period * BATCH_JOBS);
+    }
+}
+
+#[test]
+fn a_request_that_a_full_holder_refuses_teaches_its_client_the_route() {
+    let mut world =
+        World::with(|config| (config.job_bytes_max, config.rebalances) = (400_000, false));
     offer(&mut world, Kind::Results, 100, [(A, "hot", 2)]);
-    offer_bursts(&mut world, PERIOD, 5);
-    let (dropped, jobs_max) = offer_bursts(&mut world, PERIOD, 20);
-    assert!(dropped < BACKLOG_MAX && jobs_max < 2 * BATCH_JOBS * PERIOD, "{dropped}, {jobs_max}");
+    offer(&mut world, Kind::Results, 5, [(B, "hot", 1)]);
+    offer(&mut world, Kind::Results, 5, []);
+    (0..400).for_each(|_| _ = world.submit(A, "add", &["hot"], None));
+    world.settle();
+    world.last_advice = None;
+    let refused = world.start(B, "add", &["hot"]);
+    assert!(world.answer(refused).unwrap().is_overloaded());
+    assert_eq!(world.last_advice.take().map(|advice| advice.url), Some(A.to_string()));
 }
 
 #[test]

@@ -73,3 +73,20 @@ fn two_chains_on_one_executor_part_ways_when_another_is_idle() {
     world.let_through(A, Kind::Results);
     assert!(world.intercept_all(A, Kind::Results).len() > 2, "one executor has two parts at most");
 }
+
+#[test]
+fn long_backlogs_behind_two_keys_run_in_order_and_once_each() {
+    let mut world = World::with(|config| (config.batch_jobs_max, config.hot_keys_max) = (16, 0));
+    ["x", "y"].into_iter().for_each(|key| world.place(A, key));
+    world.hold(A, Kind::Results);
+    let mut adds = [Vec::new(), Vec::new()];
+    for number in 0..600 {
+        adds[number % 2].push(world.start(A, "add", &[["x", "y"][number % 2]]));
+        if number % 100 == 99 {
+            world.let_through(A, Kind::Results);
+        }
+    }
+    // No time passes, so no tick can find a job that was forgotten.
+    world.release(A, Kind::Results);
+    adds.iter().for_each(|adds| assert_eq!(counts(&world, adds), Vec::from_iter(2..=301)));
+}
