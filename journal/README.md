@@ -100,6 +100,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [Overload](overload.md): admitting by how long work takes
 - [One admission controller](admission.md): fair queueing with CoDel, in place of lanes and lines
 - [Overload that outlasts its cause](metastable-overload.md): five loops, and a window that closes
+- [Overload in bursts](bursts.md): why a full worker admitted several times what it served
 - [Admitting by room](room.md): a job starts only when every party that it needs has room
 - [The engine in parts](engine-shape.md): a pipelined hot chain, streamed write-backs, and what the thread costs
 - [A crowd on one machine](crowd.md)

@@ -10,7 +10,7 @@
 //! - The limit falls only while the queue stands. If that empties between bursts, what was finished
 //!   says nothing of what could be, so the limit rises.
 //! - It is lifted by degrees. Otherwise one lull would let in a burst, only for that to be dropped.
-//!   For the same reason it outlasts a short time with no jobs at all.
+//!   So it outlasts a short time with no jobs at all, and rises by what could have been done in that.
 
 use std::mem;
 
@@ -41,6 +41,8 @@ pub(super) struct Codel {
     peak: Option<usize>,
     /// Since the last interval in which its limit was reached.
     has_emptied: bool,
+    /// How many it finished in an interval, when its limit was last cut.
+    capacity: usize,
     limit: Option<usize>,
     /// The limit is what another worker had room for.
     is_remote: bool,
@@ -116,7 +118,11 @@ impl Codel {
     pub(super) fn review(&mut self, jobs: usize, target_ms: f32, limit_min: usize, now_ms: u64) {
         self.record_length(jobs);
         let interval = &self.interval;
-        let Some(delay_ms) = interval.delay_min_ms else { return };
+        let Some(delay_ms) = interval.delay_min_ms else {
+            let unused = if jobs == 0 { self.capacity } else { 0 };
+            self.limit = self.limit.map(|limit| limit + unused);
+            return;
+        };
         let is_standing = delay_ms > target_ms;
         let is_bad = is_standing && jobs >= interval.jobs_at_start;
         self.bad_intervals = match self.peak {
@@ -143,6 +149,9 @@ impl Codel {
         };
         self.limit.take_if(|limit| *limit >= BACKLOG_JOBS_MAX);
         self.is_remote &= self.limit.is_some() && !is_cut;
+        if is_cut {
+            self.capacity = (finished * INTERVAL_MS as f32 / elapsed_ms) as usize;
+        }
         self.pace_ms = if is_cut { elapsed_ms / finished } else { 0.0 };
         self.interval = Interval { began_ms: now_ms, jobs_at_start: jobs, ..Interval::default() };
     }

@@ -362,12 +362,14 @@ fn offer_bursts(world: &mut World, period: usize, count: usize) -> (Fates, usize
 
 #[test]
 fn a_flood_that_comes_in_bursts_is_refused_as_it_arrives_and_builds_no_backlog() {
-    for period in [8, 12, 15, 20, 25, 30, 45, 60] {
+    for period in [15, 20, 25] {
         let mut world = small_world();
         offer(&mut world, Kind::Results, 100, [(A, "hot", 2)]);
         offer_bursts(&mut world, period, 10);
         let (admitted, jobs_max) = offer_bursts(&mut world, period, 20);
-        println!("LAB {period} {admitted:?} {jobs_max} of {}", 20 * period * BATCH_JOBS);
+        let capacity = period * BATCH_JOBS;
+        assert!(admitted.refused == 0 && jobs_max < 6 * capacity, "{admitted:?}, {jobs_max}");
+        assert!(admitted.served > 20 * capacity * 2 / 3, "{admitted:?} at {period}");
     }
 }
 
