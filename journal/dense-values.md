@@ -33,6 +33,20 @@ At that scale the city has one promo, so a throwaway patch gave it 50 in some ru
 
 So the city stays whole, with no flag. But p99 was under 100 ms in only two runs of five. In the others the holder refused work, as it did with `--split-rate never` and that window. They have not been repeated without it.
 
+With [room](room.md), the archive on, one promo and no flags for workers, **the holder's engine thread decides**. These are three machines of 32 cores:
+
+| That thread's µs a commit | It was busy | Served a second | p99 ms |
+|---|---|---|---|
+| 14 | 79% | All | 55, 56 |
+| 11, on that machine, with runs on an executor | 61% | All | 50 |
+| 19 | 98 to 100% | About 52,000 | 4,817, 6,914 |
+| 28 | 100% | About 36,000 | 7,340 |
+| 24, on that machine, with runs on an executor | 92% | About 39,000 | 6,488 |
+
+Runs leave the engine's thread only when they cost three quarters of its own work. A throwaway switch made that a fifth, in the two rows that say so. That is one run each, and it was not tried on a full machine, so it is left out.
+
+Both storms, once each on 43 workers at 57,000 a second, answered everything. The worst second's p99 was 2.3 times the calm one's when cities woke, and 0.9 times when entries shifted.
+
 `hot-promo --tls --scale 0.02 --rate 100000`, in one pair of runs while the host withheld five or six cores, had 6,730 lease moves a second before and 7,068 after. Bystanders' p99 was 37 and 50 ms, and hot rides' 55 and 62.
 A promo is never split, and a key that is used alone cannot be dense. `hot-key` was not run.
 

@@ -71,7 +71,7 @@ The two changes were measured together, beside the window, on the same kind of m
 | Twice 6,000, on 300 workers | | 1 of 120,243 unanswered, so that is no overload |
 
 **Five times the peak is not mended.** The generator shares the cores, and sent 0.6 to 2.3 s late at p99. Requests also queue twice as long as with the window: 147 ms on average, against 72.
-Neither cause was traced. With a zone of 300 workers frozen, the first version left 19,853 of 143,862 unanswered, before silent zones were expired in one step.
+[Bursts](bursts.md) were later found to explain much of that. With a zone of 300 workers frozen, the first version left 19,853 of 143,862 unanswered, before silent zones were expired in one step.
 
 ## Not built: a leader that holds claims
 
