@@ -195,7 +195,8 @@ class Machine:
         workers = [node for node in self.plan.worker_nodes() if node in self.nodes]
         if not workers:
             return
-        sleep_until(from_ms - 500)
+        # The generators ask at this moment too, and must see the same holder.
+        sleep_until(from_ms - 1000)
         lease = self.plan.get(self.host, f"{workers[0].url}/v1/leases/{quote(key, safe='')}")
         holder = json.loads(lease)["holder"]
         if any(worker.name == holder for worker in workers):
