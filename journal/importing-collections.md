@@ -17,6 +17,9 @@ Plain values are sent as they are read, and so before the entries. A file that h
 
 The sort is our own. It merges each partition's runs apart, so that all partitions are sent at once, and it must go on in memory if the file fails.
 
+In three alternate runs on an idle machine, 10,000 and 100,000 shuffled entries took 0.1 to 0.2 s and 2.2 to 3.8 before. Now 100,000 take 0.6 to 0.9, and a million 7.1 to 7.7.
+The sort and the four batches in flight were not timed apart.
+
 ## What limits it now
 
 One executor thread. A batch runs three times, as it finds the pages that it needs, and each run checks every entry's JSON again. That was 7.6 µs an entry in all, on a busy machine.

@@ -71,6 +71,9 @@ Listings ran at 10,000 to 17,000 keys a second, and `each` followed them. A page
 | Raise `limit` for everybody | The last release refuses over 1,000, so every client would have to try, and fall back. |
 | **A page offers `nextLimit`** | Chosen. It does so from version 26, when every worker takes it. No rule on expiry or on journals changed. |
 
+In three alternate runs on an idle machine, 100,000 keys were listed in 2.8 to 3.0 s before, and 0.6 to 0.8 after. `each` took 3.8 to 4.0, and then 1.8 to 2.1.
+We had hoped for ten times. A million keys go at about 200,000 a second, which is 5.7 times the old rate, and `each` now waits for its runs.
+
 A page of 20,000 ends at a mebibyte of names, for slow links. A shard is now asked for its even share and the usual spread of that, and not for twice its share.
 
 `each` takes pages of at most half of what it has listed, since a stop goes back to the start of a page. Its default stays at 256 in flight.

@@ -27,7 +27,10 @@ The command's batches also have the congestion window that slow links need, and 
 Parts are admitted by their size, which the check finds. A fixed number would be too many cuts at the peak, or too few of a quiet day's 172,800. Each goes to the worker that has the least in hand.
 They do not pass through the congestion window. That halves at any call over 2.5 s, and one cut at the peak may take longer.
 
+On one machine there is no link to spare, and 2.2 million keys took 1.7 to 1.9 s either way, in three runs each. The command's CPU fell from 1.0 s to under 0.1.
+
 ## What is left
 
+- It has not been run on separate machines, so 15 minutes for 2 billion keys is not shown.
 - The queues' writes still cross the command's link. An archive that is mostly events gains little.
 - Each batch asks the membership service whether the load goes on. That is about 1,000 views a second at 5 million keys a second, half of what it was.
