@@ -14,7 +14,7 @@
 | Machines that are all starved | A probe must also be slower than the median node's worst of its last 20. If all nodes are alike, about one probe in 30 is, whatever the distribution. | The median alone: in the simulation, with a tenth of all packets delayed, it raises false alarms |
 | A far zone | The least round trip ever seen is distance. Beyond 40 ms, another node must be as far. | The least of the last three: a steady delay would pass for distance. Zones' names: they are optional, and a zone may have one node. |
 | Under ten nodes | The margin of 40 ms or 20 medians stays. With no crowd, nothing has changed. | 8 ms: to leave one of three out costs a third of the store |
-| A crowd | 40 ms for each millisecond of the call interval | 8 ms: see below |
+| A crowd | 8 ms too, since probes have a thread of their own | 40 ms for each millisecond of the call interval: see below |
 
 A gateway now holds a batch's replies for 1 ms, where it was 10, and a worker takes a gateway in its own zone. Each has a script, and neither was timed by itself.
 Tenures are dealt to gateways by a hash, since a zone's tenures have only some residues. If all workers are in one zone of three, a third of the gateways carry them all.
@@ -35,9 +35,9 @@ All are from an otherwise idle 32-core machine, with `--answers-only`. Its host 
 | With the rule | 238 | One | 52 | 241 | 77 |
 
 Each time the same node was replaced and no other, though the host took up to nine cores. In the calmest run the seconds' p99 were 20, 27, then 65, 73 and 56, and then 29, 26 and 29, before they rose again.
-**So the goal, a p99 within a quarter of calm after 5 s, is not shown.** It needs a quiet host.
+These runs do not show the goal, a p99 within a quarter of calm after 5 s. [Later ones](#on-300-workers) do.
 
-## What is left
+## A crowd's margin was wide at first
 
 **The margin of 8 ms failed on 300 workers.** One pair of runs at `--rate 3000`:
 
@@ -49,8 +49,24 @@ Each time the same node was replaced and no other, though the host took up to ni
 In two runs at 6,000, from which the host withheld over 1,000 s, the crowd collapsed, and nodes 0 to 2 were replaced most. We did not keep the logs' times. Our guess is that probes are answered on the thread that also runs
 the meta group, which is busy while 300 workers join. That node then holds the only place for 30 s, and the frozen one waits for it.
 
-So a crowd's margin is 40 ms for each millisecond of its call interval. That is what an interval of 1 ms always had, and it is 120 ms among 300 workers, where it was 500. **It has not been run on 300 workers**, and it does not catch the frozen node there.
-Next, answer probes on a thread of their own, and try 8 ms again. `a_crowds_node_that_is_30_ms_late_is_suspected` is expected to fail until then.
+So for a time a crowd's margin was 40 ms for each millisecond of its call interval, which is 120 ms among 300 workers.
 
 **The floor for jitter is twice the median link's worst round trip.** At once that, one probe in 20 was late by chance, and probation then kept a link lagging. An unrelated change of timing made two nodes
 suspect the same one in the script of a starved store, which is enough to replace a leader.
+
+## On 300 workers
+
+`bench slow-store --crowd --rate 3000 --archive --answers-only`, with the books not read. The first three are from slower machines than the last two.
+
+| Margin | Probes are answered on | CPU withheld, s | p99 ms: calm | First 5 s | After |
+|---|---|---|---|---|---|
+| 120 ms | The meta group's thread | 34 | 50 | 245 | 352 |
+| 8 ms | The same | 32 | 53 | 1,065 | 836 |
+| 8 ms, with jitter judged by the fourth worst probe | The same | 7 | 50 | 315 | 52 |
+| **8 ms** | **A thread of their own** | 3 | 28 | 202 | **35** |
+| The same | The same | 1 | 34 | 97 | **37** |
+
+The guess above was right. While the workers joined, a node with the meta group was replaced. It then kept the only place for 20 or 30 s, and the frozen node was replaced just when that ran out.
+With probes on their own thread, only the frozen node was replaced. But nearly every worker still suspected node 0 at some time, which we have not explained.
+
+With 24 workers at 24,000 a second and the wide margin, p99 was 38 ms before the fault and 40 from 5 s on, in one run.

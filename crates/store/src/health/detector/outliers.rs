@@ -1,6 +1,6 @@
 //! Which nodes a process suspects, going by its own probes.
 //!
-//! A probe is *late* at three times the median round trip, and 8 ms more, or a crowd's margin. A node *lags* once a
+//! A probe is *late* at three times the median round trip, and 8 ms more. A node *lags* once a
 //! quarter of its probes are late. Two things are not lateness: a node's distance, and the jitter
 //! that the median node has too, as on machines that are all short of CPU.
 //!
@@ -20,9 +20,6 @@ use super::{Link, PROBE_INTERVAL, State};
 
 const LATE_MEDIANS: u32 = 3;
 const LATE_MARGIN: Duration = Duration::from_millis(8);
-/// In its place, for each millisecond of the call interval. With 8 ms, 300 workers had leaders replaced
-/// though no node was at fault.
-const CROWD_MARGIN: Duration = Duration::from_millis(40);
 /// A small store's margin over twice the median. It also bounds the distance of a node that is alone.
 pub(super) const WIDE_MARGIN: Duration = Duration::from_millis(40);
 /// Under load the busiest machine's queue is many times the median's, so that margin grows to this.
@@ -106,10 +103,9 @@ impl State {
         let distances = self.links.values().filter_map(|link| link.least_round_trip);
         let distance_max = distances.k_largest(2).nth(1).unwrap_or_default().max(WIDE_MARGIN);
         let floor = jitter.max(is_small.then_some(wide)).unwrap_or_default();
-        let margin = LATE_MARGIN.max(CROWD_MARGIN * interval_ms);
         for link in self.links.values_mut() {
             let distance = link.least_round_trip.unwrap_or_default().min(distance_max);
-            let usual = floor.max(distance + LATE_MEDIANS * median + margin);
+            let usual = floor.max(distance + LATE_MEDIANS * median + LATE_MARGIN);
             let (delay, lag) = (link.delay(), &mut link.lag);
             lag.end_round(delay > if has_places { usual.min(stall) } else { wide });
             lag.stalled_rounds = lag.stalled_rounds << 1 | u32::from(delay > stall);
@@ -211,9 +207,8 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue")]
     fn a_crowds_node_that_is_30_ms_late_is_suspected() {
-        assert_eq!(Prober::new(12, 3).after(2, of(&[30])), [0], "known issue");
+        assert_eq!(Prober::new(12, 3).after(2, of(&[30])), [0]);
     }
 
     #[test]
