@@ -659,6 +659,8 @@ paths:
       summary: Every committed transaction's changes, in order
       parameters:
         - { name: after, in: query, description: A cursor., schema: { type: string } }
+        - $ref: "#/components/parameters/Since"
+        - $ref: "#/components/parameters/Until"
         - { name: prefix, in: query, schema: { type: string, default: "" } }
         - { name: share, in: query, description: One part of the keys., schema: { type: string, pattern: "^[0-9]+/[0-9]+$" } }
         - { name: follow, in: query, schema: { type: boolean, default: false } }
@@ -669,6 +671,39 @@ paths:
             The schema is that of each line. A failure breaks the stream off. With
             `Accept: application/jsonl; end=marked`, one more line, `{"end":true}`, ends a whole one.
           content: { application/jsonl: { schema: { $ref: "#/components/schemas/FeedLine" } } }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /v1/history/{key}:
+    get:
+      operationId: history
+      x-scope: read:{key}
+      summary: A page of one key's history
+      parameters:
+        - $ref: "#/components/parameters/Key"
+        - $ref: "#/components/parameters/Since"
+        - $ref: "#/components/parameters/Until"
+        - { name: after, in: query, description: The last page's `next`., schema: { type: string } }
+        - { name: limit, in: query, schema: { type: integer, format: int64, minimum: 1, maximum: 1000, default: 100 } }
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: Oldest first. With no times, it is the last day.
+          content: { application/json: { schema: { $ref: "#/components/schemas/HistoryPage" } } }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /v1/past/{key}:
+    get:
+      operationId: pastValue
+      x-scope: read:{key}
+      summary: A key's value at a time
+      parameters:
+        - $ref: "#/components/parameters/Key"
+        - { name: at_unix_ms, in: query, required: true, schema: { type: integer, format: int64, minimum: 0 } }
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: The last cut that is dated by then, and what the key held.
+          content: { application/json: { schema: { $ref: "#/components/schemas/PastValue" } } }
         default: { $ref: "#/components/responses/NoOutcome" }
 
   /v1/id-window:
@@ -1071,6 +1106,41 @@ paths:
         "200": { $ref: "#/paths/~1v1~1leases~1%7Bkey%7D/get/responses/200" }
         default: { $ref: "#/components/responses/NoOutcome" }
 
+  /v1/by-name/history:
+    get:
+      operationId: historyByName
+      x-scope: read:{key}
+      summary: As `history`, with the name where no proxy rewrites it
+      parameters:
+        - $ref: "#/components/parameters/Name"
+        - $ref: "#/components/parameters/Target"
+        - $ref: "#/components/parameters/Since"
+        - $ref: "#/components/parameters/Until"
+        - { name: after, in: query, description: The last page's `next`., schema: { type: string } }
+        - { name: limit, in: query, schema: { type: integer, format: int64, minimum: 1, maximum: 1000, default: 100 } }
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: Oldest first. With no times, it is the last day.
+          content: { application/json: { schema: { $ref: "#/components/schemas/HistoryPage" } } }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /v1/by-name/past:
+    get:
+      operationId: pastValueByName
+      x-scope: read:{key}
+      summary: As `pastValue`, with the name where no proxy rewrites it
+      parameters:
+        - $ref: "#/components/parameters/Name"
+        - $ref: "#/components/parameters/Target"
+        - { name: at_unix_ms, in: query, required: true, schema: { type: integer, format: int64, minimum: 0 } }
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200":
+          description: The last cut that is dated by then, and what the key held.
+          content: { application/json: { schema: { $ref: "#/components/schemas/PastValue" } } }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
   /v1/by-name/tokens:
     delete:
       operationId: revokeTokenByName
@@ -1255,6 +1325,16 @@ components:
         When the id was first sent, in Unix milliseconds. The same on each retry.
         With an id window, it is required to run or to cancel.
       schema: { type: integer, format: int64 }
+    Since:
+      name: since_unix_ms
+      in: query
+      description: The earliest `at` of a line.
+      schema: { type: integer, format: int64, minimum: 0 }
+    Until:
+      name: until_unix_ms
+      in: query
+      description: The latest `at` of a line.
+      schema: { type: integer, format: int64, minimum: 0 }
     Replaces:
       name: Leaseflow-Replaces
       in: header
@@ -1588,8 +1668,10 @@ components:
       required: [cursor]
       properties:
         cursor: { type: string }
+        at: { type: string }
         workflow: { type: string }
         id: { type: string }
+        caller: { type: string }
         deployment: { type: integer, format: int64 }
         changes:
           type: array
@@ -1604,13 +1686,55 @@ components:
               deleted: { const: true }
               add: { type: integer, format: int64 }
         resolved: { type: string }
-        gap:
-          type: object
-          required: [from, to, reason]
-          properties:
-            from: { type: string }
-            to: { type: string }
-            reason: { type: string }
+        gap: { $ref: "#/components/schemas/FeedGap" }
+    FeedGap:
+      type: object
+      required: [from, to, reason]
+      properties:
+        from: { type: string }
+        to: { type: string }
+        reason: { type: string }
+    HistoryPage:
+      type: object
+      required: [lines, next]
+      properties:
+        lines: { type: array, items: { $ref: "#/components/schemas/HistoryLine" } }
+        next: { type: [string, "null"], description: Give it as `after` for the next page. }
+    HistoryLine:
+      type: object
+      description: A transaction that changed the key, a run that read it and aborted, or a gap.
+      required: [cursor, changes]
+      properties:
+        cursor: { type: string }
+        at: { type: string }
+        workflow: { type: string }
+        id: { type: string }
+        deployment: { type: integer, format: int64 }
+        caller: { type: string }
+        aborted: { type: string, description: The code that it aborted with. }
+        changes:
+          type: array
+          items:
+            type: object
+            description: It lacks `before` if the archive cannot tell. A counter's then lacks `after`.
+            properties:
+              sortKey: { type: array }
+              add: { type: integer, format: int64 }
+              before: { $ref: "#/components/schemas/Held" }
+              after: { $ref: "#/components/schemas/Held" }
+        gap: { $ref: "#/components/schemas/FeedGap" }
+    Held:
+      type: object
+      description: What a key or an entry held. It has no `value` if that was nothing.
+      properties:
+        value: {}
+        expiresAtMs: { type: integer, format: int64 }
+    PastValue:
+      type: object
+      required: [at, held]
+      properties:
+        at: { type: string }
+        held: { $ref: "#/components/schemas/Held" }
     Program:
       type: [object, "null"]
       description: What a node runs, and the cluster versions that it speaks. Null if it did not answer.

@@ -36,6 +36,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [The archive](archive.md): any second, with no pause
 - [Restoring through workers](restoring-through-workers.md)
 - [Checking the archive](archive-audits.md), and giving it one writer
+- [A key's history](history.md), from an index that is only a shortcut
 - [Half of a transaction](half-transactions.md): keeping the layers right after the store goes back
 - [A standby](standby.md): a restore that keeps following
 - [Forgetting ids](id-window.md), with no trust in clocks

@@ -5,6 +5,7 @@ import { call, target } from "../api.js";
 import { element } from "../dom.js";
 import { badge, card, column, empty, field, form, hint, notice, padded, table } from "../parts.js";
 import { code, json, membersOf } from "../text.js";
+import { historyOf } from "./history.js";
 
 export const title = "Keys";
 export const purpose = "A listing is not a snapshot. Reading a key is strictly serializable.";
@@ -22,7 +23,20 @@ export function open(parameters) {
   const [listing, details] = [element("div"), element("div", empty("Choose a key."))];
   // Each answer goes to an element of its own, so a slow one cannot replace a newer one.
   const within = (parent) => (parent.replaceChildren(element("div")), parent.firstChild);
-  const choose = (key) => read(within(details), key);
+  let [current, tab] = [chosen, "Value"];
+  const choose = (key) => {
+    current = key;
+    if (tab === "Value") read(within(details), key);
+    else within(details).append(...historyOf(key));
+  };
+  const tabs = ["Value", "History"].map((name) => {
+    const onclick = () => {
+      tab = name;
+      for (const each of tabs) each.setAttribute("aria-pressed", `${each.textContent === tab}`);
+      if (current !== null) choose(current);
+    };
+    return element("button", { onclick, "aria-pressed": `${name === tab}` }, name);
+  });
   const search = () =>
     list(within(listing).appendChild(element("ul.names")), prefix.value, "", choose);
   const listed = search();
@@ -30,7 +44,7 @@ export function open(parameters) {
   return element(
     "div.columns.top",
     card("Names", false, form("row", "List", search, field("Prefix", prefix)), listing),
-    card("Value", false, details),
+    card("Value", element("div.wrap", tabs), details),
   );
 }
 

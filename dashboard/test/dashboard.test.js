@@ -117,6 +117,28 @@ pageTest("a collection is shown in pages, and a query can read it", "keys", asyn
   await see(page, "Answer", /"number": 29.*A query stores nothing/s);
 });
 
+pageTest("a key's history has its values and aborts, as text", "keys", async (page) => {
+  const key = `told ${MARKUP}`;
+  await run(home, "put", { key, value: 1 });
+  await page.getByLabel("Prefix").fill("told");
+  await press(page, "List");
+  await press(page, key);
+  await press(page, "History");
+  await see(page, "Value", "the archive is off");
+  await cluster.operate("archive", "start", `file://${cluster.dir}/archive`);
+  try {
+    await run(home, "put", { key, value: MARKUP });
+    await assert.rejects(
+      cluster.operate("run", "regret", JSON.stringify([["get", key]]), "--id=told-no"),
+    );
+    await press(page, "Show");
+    await seeRow(page, "put", `1→${JSON.stringify(MARKUP)}`);
+    await seeRow(page, "regret", "told-no", "aborted", "regretted");
+  } finally {
+    await cluster.operate("archive", "stop");
+  }
+});
+
 pageTest("a name that a browser or a proxy would tidy is shown as itself", "keys", async (page) => {
   await run(home, "put", { key: "..", value: "two dots" });
   await run(home, "put", { key: ".//a", value: "two slashes" });

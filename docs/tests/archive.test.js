@@ -4,7 +4,8 @@ import assert from "node:assert/strict";
 import { readdir, rename } from "node:fs/promises";
 import { basename, join } from "node:path";
 import test, { after } from "node:test";
-import { startCluster } from "../../sdk/typescript/test/cluster.js";
+import { Client } from "leaseflow/client";
+import { PATIENCE_MS, startCluster } from "../../sdk/typescript/test/cluster.js";
 import { call, parseLines, patient } from "./calls.js";
 
 const { urls, dir, operate, stop } = await startCluster();
@@ -33,6 +34,30 @@ test(
     );
   },
 );
+
+test("a client reads a history in pages, and the feed between two times", patient, async () => {
+  const client = new Client({ urls, timeoutMs: PATIENCE_MS });
+  const increment = () => client.run("increment", { keys: ["paged"] });
+  await Promise.all(Array.from({ length: 1001 }, increment));
+  const lines = [];
+  for await (const line of client.history("paged")) lines.push(line);
+  const values = lines.map(({ changes: [{ before, after }] }) => [before?.value, after?.value]);
+  assert.deepEqual(
+    values,
+    Array.from({ length: 1001 }, (_, count) => [count || undefined, count + 1]),
+  );
+  const { at } = lines[1000];
+  const times = { sinceMs: Date.parse(`${at}`), untilMs: Date.parse(`${at}`) };
+  const cursors = lines.filter((line) => line.at === at).map((line) => line.cursor);
+  for (const read of [
+    client.history("paged", times),
+    client.changes({ ...times, prefix: "paged" }),
+  ]) {
+    const found = [];
+    for await (const line of read) if ("changes" in line) found.push(line.cursor);
+    assert.deepEqual(found, cursors);
+  }
+});
 
 test(
   "a stop keeps the last commit, and no time in the gap after it is restored",

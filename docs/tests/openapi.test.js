@@ -162,6 +162,11 @@ test("answers fit their descriptions", async () => {
   await expect(200, run, { body: '{"keys": ["a"]}' });
   await expect(200, "GET /v1/changes");
   await expect(410, "GET /v1/changes?after=1-20000000000-0-0");
+  await expect(200, "GET /v1/history/a");
+  await expect(200, "GET /v1/by-name/history?name=a&limit=1");
+  await expect(410, "GET /v1/history/a?since_unix_ms=1");
+  await expect(200, `GET /v1/past/a?at_unix_ms=${Date.now()}`);
+  await expect(200, `GET /v1/by-name/past?name=absent&at_unix_ms=${Date.now()}`);
   await expect(200, "GET /v1/archive");
   await expect(200, "GET /v1/status");
   await expect(200, "DELETE /v1/archive");

@@ -29,6 +29,8 @@ const (
 type Feed struct {
 	// After is the cursor of a line, or of an export. The default is the earliest that is kept.
 	After string
+	// Since and Until bound the lines' times. A feed that follows has no Until.
+	Since, Until time.Time
 	// Prefix keeps only the changes to keys that begin with it.
 	Prefix string
 	// Share, such as "2/8", keeps only those to one part of the keys.
@@ -42,6 +44,10 @@ type Line struct {
 	Cursor string
 	// Resolved is zero unless the lines before this one are a consistent state, as of that time.
 	Resolved time.Time
+	// At is the time of a transaction's cut.
+	At time.Time
+	// Caller is the name of its token, in a secured cluster.
+	Caller string
 	// Workflow is empty for an import.
 	Workflow, ID string
 	Deployment   uint64
@@ -108,6 +114,7 @@ func (f Feed) query() string {
 			query.Set(name, value)
 		}
 	}
+	setTimes(query, f.Since, f.Until)
 	return query.Encode()
 }
 

@@ -77,6 +77,7 @@ const (
 	verbLease
 	verbRelease
 	verbChanges
+	verbHistory
 	verbGreet
 	verbExchange
 )
@@ -101,6 +102,7 @@ type answer struct {
 	Original              *answer
 	Keys                  []string
 	Values                []json.RawMessage
+	Lines                 []HistoryLine
 	Next                  *string
 	NextLimit             int
 	Events                []Event
@@ -134,6 +136,9 @@ func (c *Client) settle(ctx context.Context, r *request) (answer, error) {
 	patience, pause, overloads, isInDoubt := patienceFirst, pauseFirst, 0, false
 	if r.verb == verbWatch {
 		patience = watchWait
+	} else if r.verb == verbHistory {
+		// It waits for the archive's next cuts.
+		patience = time.Until(deadline) / 4 * 3
 	} else if needed := time.Duration(c.needed[r.verb].Load()); needed > patience {
 		// Some time is kept for another worker.
 		patience = lesser(needed, time.Until(deadline)/4*3)

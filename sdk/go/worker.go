@@ -358,6 +358,8 @@ func toHTTP(r *request) (method, path string, header http.Header) {
 		return "POST", target("outcomes", r.subject, "/cancel"), header
 	case verbList:
 		return "GET", "/v1/keys?" + r.subject, header
+	case verbHistory:
+		return "GET", "/v1/by-name/history?" + r.subject, header
 	case verbReceive:
 		return "POST", target("topics", r.subject, "/receive"), header
 	case verbAck:
@@ -380,6 +382,8 @@ func isFromWorker(v verb, status int, a *answer) bool {
 		return a.Value != nil
 	case status == http.StatusOK && v == verbList:
 		return a.Keys != nil
+	case status == http.StatusOK && v == verbHistory:
+		return a.Lines != nil
 	case status == http.StatusOK && v == verbReceive:
 		return a.Events != nil
 	case status == http.StatusOK && v == verbExchange:

@@ -101,7 +101,14 @@ export interface EventsOptions extends CallOptions {
   signal?: AbortSignal;
 }
 
-export interface ChangesOptions extends CallOptions {
+export interface HistoryOptions extends CallOptions {
+  /** The earliest `at` of a line, in Unix milliseconds. A history's default is a day before its end. */
+  sinceMs?: number;
+  /** The latest. A feed that follows has none. */
+  untilMs?: number;
+}
+
+export interface ChangesOptions extends HistoryOptions {
   /** The cursor of a line, or of an export. The default is the earliest that is kept. */
   after?: string;
   /** Only the changes to keys that begin with this. */
@@ -121,8 +128,25 @@ export type Change = { key: string; sortKey?: (string | number)[] } & (
 
 /** One whole transaction, or a cut: the lines before that are a consistent state. */
 export type FeedLine = { cursor: string } & (
-  { changes: Change[]; workflow?: string; id?: string; deployment?: number } | { resolved: string }
+  ({ changes: Change[]; at: string } & Origin) | { resolved: string }
 );
+
+/** Where a transaction came from. `caller` is the name of its token, in a secured cluster. */
+export type Origin = { workflow?: string; id?: string; deployment?: number; caller?: string };
+
+/** What a key or an entry held. It has no `value` if that was nothing. */
+export type Held = { value?: any; expiresAtMs?: number };
+
+/** A transaction that changed a key, a run that read it and `aborted` with that code, or a `gap`. */
+export interface HistoryLine extends Origin {
+  cursor: string;
+  at?: string;
+  aborted?: string;
+  /** One lacks `before` if the archive cannot tell, as just after a gap. A counter's then lacks `after`. */
+  changes: { sortKey?: (string | number)[]; add?: number | bigint; before?: Held; after?: Held }[];
+  /** Changes between these times may be missing. */
+  gap?: { from: string; to: string; reason: string };
+}
 
 export interface WatchOptions {
   /** Ends the loop at once. */
@@ -181,6 +205,12 @@ export class Client<Module = AnyWorkflows> {
    * @throws {GapError | RefusedError | UnknownError}
    */
   changes(options?: ChangesOptions): AsyncGenerator<FeedLine, void>;
+
+  /**
+   * Each line of the history of one key or collection, oldest first. The timeout is for each page.
+   * @throws {RefusedError | UnknownError}
+   */
+  history(key: string, options?: HistoryOptions): AsyncGenerator<HistoryLine, void>;
 
   /**
    * A topic's events, as they come, through any outage. One is acknowledged only if the loop

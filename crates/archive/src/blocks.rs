@@ -42,7 +42,7 @@ pub(crate) struct Block {
     pub(crate) unpacked_bytes: usize,
     path: Arc<Path>,
     pub(crate) range: Range<u64>,
-    hash: u64,
+    pub(crate) hash: u64,
     kept: Option<Bytes>,
 }
 
@@ -55,14 +55,14 @@ impl Archive {
         (timeline, tick): (Timeline, Tick),
         tenures: BTreeSet<Tenure>,
         kept_bytes_max: usize,
-        note: fn(&[u8]) -> Option<Note>,
+        note: impl Fn(&[u8]) -> Option<Note> + Clone + Send + Sync + 'static,
     ) -> Result<Vec<(Block, Note)>, Error> {
-        let allowance = &Arc::new(AtomicUsize::new(kept_bytes_max));
+        let (allowance, note) = (&Arc::new(AtomicUsize::new(kept_bytes_max)), &note);
         let of_segment = |tenure| {
             let path = Arc::new(Name::Segment(tick, tenure).path(timeline));
             self.patiently(move |place| {
                 let (seed, url) = (self.seed(&path), format!("{}/{path}", self.url));
-                let (path, allowance) = (path.clone(), allowance.clone());
+                let (path, allowance, note) = (path.clone(), allowance.clone(), note.clone());
                 async move {
                     let download = place.download((*path).clone(), None).await?;
                     let Some(download) = download else { return Err(Error::Missing(url)) };
@@ -121,7 +121,7 @@ async fn scan<Note: Send + 'static>(
     seed: u64,
     (tenure, path): (Tenure, Arc<Path>),
     allowance: &AtomicUsize,
-    note: fn(&[u8]) -> Option<Note>,
+    note: impl Fn(&[u8]) -> Option<Note> + Clone + Send + Sync + 'static,
 ) -> Result<Option<Vec<(Block, Note)>>, Error> {
     let Some(end) = download.size_bytes.checked_sub(CHECKSUM_BYTES as u64) else { return Ok(None) };
     let (mut checksum, mut blocks) = (Xxh3::with_seed(seed), Vec::new());
@@ -135,6 +135,7 @@ async fn scan<Note: Send + 'static>(
         let _room = CHECKING.acquire_many(needed as u32).await;
         download.fill(&mut bytes, packed_bytes).await?;
         checksum.update(&bytes);
+        let note = note.clone();
         let read = move || Some((note(&bytes)?, xxh3_64(&bytes), bytes));
         let Some((noted, hash, bytes)) = decode(read).await? else { return Ok(None) };
         let taken = allowance.fetch_update(Relaxed, Relaxed, |it| it.checked_sub(packed_bytes));

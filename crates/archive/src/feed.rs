@@ -4,18 +4,22 @@
 //! their segments. A cursor is those three. So the order is the same for every reader.
 
 mod merge;
+mod times;
 
+use std::collections::BTreeMap;
 use std::fmt::{self, Display};
 use std::io::Write;
 use std::str::FromStr;
+use std::sync::Arc;
 
 use futures::{Stream, StreamExt, TryStreamExt};
 use leaseflow_protocol::expiry::spelled;
-use leaseflow_protocol::feed::{Edit, Share, Transaction};
+use leaseflow_protocol::feed::{CallerMark, Edit, Share, Transaction};
 use leaseflow_protocol::time::{Tick, Timeline};
 use leaseflow_protocol::{Key, SnapshotEpoch, Value, Version, on_one_line};
 
 pub use self::merge::{Lines, Rest};
+pub use self::times::Kept;
 use crate::error::Error;
 use crate::history::time;
 use crate::layout::StoredCut;
@@ -29,7 +33,7 @@ const CUTS_AT_ONCE: usize = 2;
 type Place = (Version, u64, u64);
 
 /// A place in the feed. What follows it is all that has a later one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Cursor {
     /// Which timeline.
     pub timeline: Timeline,
@@ -47,6 +51,15 @@ impl Cursor {
     /// The same, but it passes over what `snapshot` has, which is nothing after the cut `through`.
     pub fn without(self, snapshot: SnapshotEpoch, through: Tick) -> Self {
         Self { exported: Some((snapshot, through)), ..self }
+    }
+
+    pub(crate) fn at(timeline: Timeline, place: Place) -> Self {
+        Self { timeline, place, exported: None }
+    }
+
+    /// Whether it continues an export.
+    pub fn is_an_exports(&self) -> bool {
+        self.exported.is_some()
     }
 
     /// Where its reader is once it has had a cut.
@@ -140,17 +153,34 @@ pub fn gap_line(cursor: Cursor, (from_ms, to_ms): (u64, u64), reason: &str) -> V
     format!("{{\"cursor\":\"{cursor}\",\"gap\":{gap}}}\n").into_bytes()
 }
 
-fn push_line(text: &mut Vec<u8>, cursor: Cursor, transaction: &Transaction, filter: &Filter) {
+/// A time as every line has it.
+pub fn spelled_time(unix_ms: u64) -> String {
+    time(unix_ms).to_string()
+}
+
+/// All that one cut's lines are made by, besides their transactions.
+struct Style {
+    filter: Filter,
+    /// The cut's date.
+    at: String,
+    callers: BTreeMap<CallerMark, Arc<str>>,
+}
+
+fn push_line(text: &mut Vec<u8>, cursor: Cursor, transaction: &Transaction, style: &Style) {
+    let Style { filter, at, callers } = style;
     let mut changes = transaction.changes().filter(|(key, _)| filter.wants(key)).peekable();
     let wants_all = filter.prefix.is_empty() && filter.share.is_none();
     if changes.peek().is_none() && !(wants_all && transaction.workflow.is_some()) {
         return;
     }
-    push(text, format_args!("{{\"cursor\":\"{cursor}\""));
+    push(text, format_args!("{{\"cursor\":\"{cursor}\",\"at\":\"{at}\""));
     if let Some((workflow, deployment)) = &transaction.workflow {
         push_string(text, ",\"workflow\":", &String::from_utf8_lossy(workflow));
         transaction.id().inspect(|id| push_string(text, ",\"id\":", id));
         push(text, format_args!(",\"deployment\":{}", deployment.0));
+    }
+    if let Some(name) = transaction.caller().and_then(|mark| callers.get(&mark)) {
+        push_string(text, ",\"caller\":", name);
     }
     text.extend(b",\"changes\":[");
     while let Some((key, edit)) = changes.next() {

@@ -2,10 +2,11 @@
 
 use leaseflow_contract::golden::{self, Sample};
 use leaseflow_protocol::archive::claim::Head;
-use leaseflow_protocol::feed::Transaction;
+use leaseflow_protocol::feed::{Abort, Transaction};
 use leaseflow_protocol::standby::{Answer, Pulse};
 use leaseflow_protocol::totals::{Portions, Totals};
 
+use crate::index::{Bucket, Outline, Site};
 use crate::packing::{checked, pack, unpack};
 use crate::{Base, Pair, Scan, Start, StoredCut};
 
@@ -31,6 +32,10 @@ fn what_an_archive_stores_keeps_its_bytes() {
         "Scan" => sample.encoded::<Scan>(),
         "Answers" => sample.encoded::<Vec<Answer>>(),
         "Pulse" => sample.encoded::<Pulse>(),
+        "Abort" => sample.encoded::<Abort>(),
+        "Bucket" => sample.encoded::<Bucket>(),
+        "Sites" => sample.encoded::<Vec<Site>>(),
+        "Outlines" => sample.encoded::<Vec<(u64, Outline)>>(),
         "Page" => packed(sample),
         other => panic!("{other} is not a stored type"),
     });

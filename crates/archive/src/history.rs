@@ -1,6 +1,6 @@
 //! What an archive can restore.
 
-mod dates;
+pub(crate) mod dates;
 #[cfg(test)]
 mod tests;
 
@@ -225,7 +225,7 @@ impl Archive {
         Ok(())
     }
 
-    async fn date_of(&self, timeline: Timeline, tick: Tick) -> Result<u64, Error> {
+    pub(crate) async fn date_of(&self, timeline: Timeline, tick: Tick) -> Result<u64, Error> {
         self.get(timeline, Name::Cut(tick)).await.map(|it: StoredCut| it.cut.unix_ms)
     }
 

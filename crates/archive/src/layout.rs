@@ -8,6 +8,7 @@
 //! | `log/PERIOD/TICK-TENURE` | A segment: [transactions](leaseflow_protocol::feed::Transaction) |
 //! | `log/PERIOD/TICK-TENURE-portions` | Its last write of each escrow and portion, if it has any |
 //! | `cuts/PERIOD/TICK` | A [`StoredCut`] |
+//! | `index/PERIOD/TICK-TICK` | A span of the [index](crate::index), for those cuts |
 //! | `end` | The tick of the last cut that there was when the archive was stopped |
 //! | `replaced` | The [answer](leaseflow_protocol::standby::Answer) to a promotion |
 //! | `opened` | The cut at which a standby opened, and whether that has every commit |
@@ -16,10 +17,11 @@
 //! | `pages/TICK/NUMBER` | Some [`Pair`]s of that base |
 //! | `pages/TICK/scan-SHARD` | A [`Scan`] that has some way to go |
 //! | `pages/TICK/scanned-SHARD` | One that has ended |
+//! | `pages/TICK/outlines-SHARD` | The number and the [outline](crate::index::Outline) of each of its pages |
 //! | `code/DEPLOYMENT` | The bundle, or `None` if the store had dropped it first |
 //! | `tokens/REVISION` | The access tokens' hashes |
 //!
-//! Only `start`, `end`, `replaced`, `pulse` and scans ever change.
+//! Only `start`, `end`, `replaced`, `pulse`, scans and outlines ever change.
 
 use leaseflow_protocol::archive::Cut;
 use leaseflow_protocol::membership::DeploymentId;
@@ -31,7 +33,7 @@ use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 
 /// Ticks are grouped, so that no folder or listing is long.
-pub(crate) const PERIOD_TICKS: u64 = 1000;
+pub const PERIOD_TICKS: u64 = 1000;
 
 pub(crate) const TIMELINES: &str = "timelines";
 /// Has an object for each timeline that a copy of the owner wrote, by its name.
@@ -49,6 +51,7 @@ pub enum Name {
     Segment(Tick, Tenure),
     Portions(Tick, Tenure),
     Cut(Tick),
+    Span(Tick, Tick),
     End,
     Replaced,
     Opened,
@@ -57,6 +60,7 @@ pub enum Name {
     Page(Tick, u64),
     Scan(Tick, Shard),
     Scanned(Tick, Shard),
+    Outlines(Tick, Shard),
     Code(DeploymentId),
     Tokens(u64),
 }
@@ -73,6 +77,7 @@ impl Name {
                 format!("log/{}/{tick}-{}-portions", tick.0 / PERIOD_TICKS, tenure.0)
             }
             Self::Cut(tick) => format!("cuts/{}/{tick}", tick.0 / PERIOD_TICKS),
+            Self::Span(first, last) => format!("index/{}/{first}-{last}", first.0 / PERIOD_TICKS),
             Self::Replaced => "replaced".to_owned(),
             Self::Opened => "opened".to_owned(),
             Self::Pulse => "pulse".to_owned(),
@@ -81,6 +86,7 @@ impl Name {
             Self::Page(tick, number) => format!("pages/{tick}/{number}"),
             Self::Scan(tick, shard) => format!("pages/{tick}/scan-{}", shard.0),
             Self::Scanned(tick, shard) => format!("pages/{tick}/scanned-{}", shard.0),
+            Self::Outlines(tick, shard) => format!("pages/{tick}/outlines-{}", shard.0),
             Self::Code(deployment) => format!("code/{}", deployment.0),
             Self::Tokens(revision) => format!("tokens/{revision}"),
         };

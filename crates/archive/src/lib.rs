@@ -6,6 +6,8 @@
 //! | Module | Is |
 //! |---|---|
 //! | [`feed`] | A cut's transactions as JSON lines, and the cursors between them |
+//! | [`index`] | Finding one key's transactions, and what it held at a cut |
+//! | `callers` | Naming who asked for a transaction |
 //! | `history` | Which cut and base a restore takes |
 //! | `survey` | Which times can be restored, and looking for what they lack |
 //! | `pruning` | Dropping what is too old |
@@ -24,6 +26,7 @@
 //! | `promotion` | The objects by which a standby takes its primary's place |
 
 mod blocks;
+mod callers;
 mod error;
 pub mod feed;
 #[cfg(test)]
@@ -31,6 +34,7 @@ mod golden;
 mod head;
 mod history;
 mod identity;
+pub mod index;
 mod layout;
 mod location;
 mod objects;
@@ -47,7 +51,7 @@ mod totals;
 pub use self::error::{Error, unless_lost};
 pub use self::history::Moment;
 pub use self::identity::Identity;
-pub use self::layout::{Base, Name, Pair, Scan, Start, StoredCut};
+pub use self::layout::{Base, Name, PERIOD_TICKS, Pair, Scan, Start, StoredCut};
 pub use self::location::is_archive_url;
 pub use self::objects::Archive;
 pub use self::parts::Part;

@@ -16,6 +16,7 @@ use tokio::sync::Semaphore;
 use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::callers::Callers;
 use crate::error::Error;
 use crate::layout::{Base, DISOWNED, Name, TIMELINES};
 use crate::place::Place;
@@ -38,6 +39,7 @@ pub struct Archive {
     pub(crate) place: Arc<Place>,
     pub(crate) owner: Arc<str>,
     pub(crate) patience: Duration,
+    pub(crate) callers: Arc<Callers>,
 }
 
 /// Reading what was fetched takes turns.
@@ -61,7 +63,8 @@ impl Archive {
 
     pub(crate) fn at(place: Place, url: &str, owner: &str) -> Self {
         let (store, url) = (place.store.clone(), url.trim_end_matches('/').into());
-        Self { store, place: Arc::new(place), url, owner: owner.into(), patience: Duration::ZERO }
+        let (patience, callers) = Default::default();
+        Self { store, place: Arc::new(place), url, owner: owner.into(), patience, callers }
     }
 
     /// The same archive, whose reads are tried again for this long while it is unavailable.

@@ -11,6 +11,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 const BLOCK_BYTES: usize = 128 << 10;
 /// LZ4 can do no better.
 const COMPRESSION_MAX: usize = 256;
+const LENGTH_BYTES: usize = 4;
 /// A block's length, and that of its items.
 pub(crate) const HEAD_BYTES: usize = 8;
 pub(crate) const CHECKSUM_BYTES: usize = 8;
@@ -44,24 +45,27 @@ pub(crate) fn sizes(head: &[u8]) -> Option<(usize, usize)> {
     (packed >= HEAD_BYTES).then_some((packed, unpacked))
 }
 
+/// The bytes of the items in one block.
+pub(crate) fn items_of(block: &[u8]) -> Option<Vec<u8>> {
+    let (bytes, compressed) =
+        lz4_flex::block::uncompressed_size(block.get(LENGTH_BYTES..)?).ok()?;
+    lz4_flex::block::decompress(compressed, bytes.min(compressed.len() * COMPRESSION_MAX)).ok()
+}
+
 /// `None` if the blocks do not hold such items.
 pub(crate) fn unpack<T: DeserializeOwned>(
     mut blocks: &[u8],
     mut take: impl FnMut(T),
 ) -> Option<()> {
-    while let Some((length, rest)) = blocks.split_first_chunk() {
-        let (compressed, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
-        let (bytes, compressed) = lz4_flex::block::uncompressed_size(compressed).ok()?;
+    while let Some(length) = blocks.first_chunk() {
         let block =
-            lz4_flex::block::decompress(compressed, bytes.min(compressed.len() * COMPRESSION_MAX))
-                .ok()?;
+            items_of(blocks.split_off(..LENGTH_BYTES + u32::from_le_bytes(*length) as usize)?)?;
         let mut items = &block[..];
         while !items.is_empty() {
             let (item, rest) = postcard::take_from_bytes(items).ok()?;
             take(item);
             items = rest;
         }
-        blocks = rest;
     }
     Some(())
 }

@@ -52,7 +52,7 @@ impl Archive {
                 self.delete_in(within(timeline, &format!("pages/{after}")), |_| true).await?;
             }
         }
-        for kind in ["cuts", "log"] {
+        for kind in ["index", "cuts", "log"] {
             for period in self.numbers_in(within(timeline, kind)).await? {
                 if period <= first.0 / PERIOD_TICKS {
                     self.delete_in(within(timeline, &format!("{kind}/{period}")), is_old).await?;

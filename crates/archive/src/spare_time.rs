@@ -30,7 +30,7 @@ pub(crate) struct SpareTime {
 }
 
 impl SpareTime {
-    fn new(patience: Duration) -> Self {
+    pub(crate) fn new(patience: Duration) -> Self {
         let (jobs, queued) = mpsc::channel::<Job>();
         let thread = thread::Builder::new().name("archive-idle".into()).spawn(move || {
             leaseflow_net::scheduling::be_idle();

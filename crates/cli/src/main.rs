@@ -34,7 +34,7 @@ use crate::admin::{
     archive, audit, deploy, failures, id_window, issuers, login, standby, status, stores, tokens,
     topics, upgrade,
 };
-use crate::data::{backup, changes, dead_letters, each, import, read, restore, run};
+use crate::data::{backup, changes, dead_letters, each, history, import, read, restore, run};
 use crate::nodes::{certs, cluster, store, worker};
 
 /// Short TypeScript workflows over shared keys, each one strictly serializable transaction.
@@ -62,6 +62,8 @@ enum Command {
     Run(run::Args),
     /// Print a key's value.
     Get(read::GetArgs),
+    /// Show who changed one key, when, and from what to what, from the archive.
+    History(history::Args),
     /// List the keys that begin with a prefix, in order.
     Keys(read::KeysArgs),
     /// Run a workflow once for each key that begins with a prefix.
@@ -230,6 +232,7 @@ fn run(command: Command) -> Result<ExitCode> {
             Command::Audit(args) => audit::run(args).await?,
             Command::Completions { shell } => print_completions(shell)?,
             Command::Get(args) => read::get(args).await?,
+            Command::History(args) => history::run(args).await?,
             Command::Keys(args) => read::keys(args).await?,
             Command::Import(args) => import::run(args).await?,
             Command::Export(args) => read::export(args).await?,

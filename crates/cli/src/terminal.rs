@@ -33,6 +33,21 @@ pub(crate) fn printable(text: &str) -> String {
     shown
 }
 
+/// Unix milliseconds, from RFC 3339, from a date for its first moment in UTC, or from how long ago.
+pub(crate) fn parse_time(text: &str) -> Result<u64, &'static str> {
+    let exact = |text: &str| {
+        u64::try_from(chrono::DateTime::parse_from_rfc3339(text).ok()?.timestamp_millis()).ok()
+    };
+    let ago = || {
+        let ago_ms = humantime::parse_duration(text).ok()?.as_millis().try_into().ok()?;
+        Some(leaseflow_client::unix_ms().saturating_sub(ago_ms))
+    };
+    exact(text).or_else(|| exact(&format!("{text}T00:00:00Z"))).or_else(ago).ok_or(
+        "a time is in RFC 3339 with its zone, such as 2027-01-08T10:29:53Z, or is a date in UTC, or \
+         how long ago, such as 2h",
+    )
+}
+
 /// A time for people.
 pub(crate) fn time(unix_ms: u64) -> impl fmt::Display {
     humantime::format_rfc3339_seconds(calendar_time(unix_ms))

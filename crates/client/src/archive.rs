@@ -6,6 +6,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use leaseflow_protocol::archive::{Order, Seen, Status};
 use leaseflow_protocol::feed::{CURSOR_HEADER, FeedQuery};
+use leaseflow_protocol::history::{Held, HistoryQuery, Page, PastValue};
 use leaseflow_protocol::standby::{Consent, Follow, Promote, StandbyStatus};
 use reqwest::Method;
 use serde::Deserialize;
@@ -72,6 +73,18 @@ impl Client {
     pub async fn export_with_cursor(&self, prefix: &str) -> Result<(Download, String), Error> {
         let path = format!("/v1/export?cursor=true&prefix={}", encode(prefix));
         self.export_with_header(&path, CURSOR_HEADER).await
+    }
+
+    /// A page of one key's history.
+    pub async fn history(&self, key: &str, query: &HistoryQuery) -> Result<Page, Error> {
+        let path = format!("/v1/by-name/history?name={}&{}", encode(key), query_of(query));
+        self.call(Method::GET, &path, "").await
+    }
+
+    /// What a key held at the last cut that is dated by `at_ms`.
+    pub async fn get_at(&self, key: &str, at_ms: u64) -> Result<Held, Error> {
+        let path = format!("/v1/by-name/past?name={}&at_unix_ms={at_ms}", encode(key));
+        self.call(Method::GET, &path, "").await.map(|past: PastValue| past.held)
     }
 
     /// The change feed, in chunks of whole JSON lines. If it breaks off, it resumes at any worker,

@@ -75,7 +75,7 @@ pub use engine::Engine;
 pub use entry::Entry;
 pub use execute::{Executed, Part};
 pub use ids::Ticket;
-pub use layers::collections::{Walk, collection_of_page, entries_in};
+pub use layers::collections::{Descent, Walk, collection_of_page, entries_in};
 pub use layers::counters::Split;
 pub use layers::queues::{
     Requeue, Stamp, Waiting, batches_of_queues, is_backed_up, is_outbox, messages_in,

@@ -331,9 +331,14 @@ impl Bearer {
         Self { hash, revision: Self::ON_NO_LIST }
     }
 
+    /// Whether it is that, and has no token.
+    pub fn is_certificate(&self) -> bool {
+        self.revision == Self::ON_NO_LIST
+    }
+
     /// Fails unless its request may still begin. `tokens` is `None` if they are out of date.
     pub fn check(&self, tokens: Option<&GoodTokens>, keys: &RevokedKeys) -> Result<(), Problem> {
-        if self.revision == Self::ON_NO_LIST {
+        if self.is_certificate() {
             let message = "the certificate is revoked; see `leaseflow certs --help`";
             let revoked = || Problem::new(Code::Unauthenticated, message);
             return (!keys.contains(&self.hash)).then_some(()).ok_or_else(revoked);

@@ -8,11 +8,14 @@ use std::str::FromStr;
 use derive_more::Display;
 use serde::{Deserialize, Deserializer, Serialize, de};
 
+use crate::access::{Bearer, TokenHash};
 use crate::expiry::is_tombstone;
 use crate::membership::DeploymentId;
-use crate::{Key, SnapshotEpoch, Value, Version};
+use crate::{Key, SnapshotEpoch, Space, Value, Version};
 
-/// One change to a user's key.
+/// One change to a user's key, or a *note* about its transaction.
+///
+/// A note is a put to a key of another space. An earlier release can read it, and restores nothing by it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Change {
     /// The key, or the collection.
@@ -24,12 +27,61 @@ pub struct Change {
 impl Change {
     /// About what it takes when it is encoded, and no less.
     pub fn size_bytes(&self) -> usize {
-        let (name_bytes, value) = match &self.edit {
-            Edit::Set(value) => (0, value.as_ref()),
-            Edit::Add(_) => (0, None),
-            Edit::SetEntry { sort_key, value } => (sort_key.len(), value.as_ref()),
-        };
-        32 + self.key.encoded().len() + name_bytes + value.map_or(0, |value| value.len())
+        32 + self.key.encoded().len() + self.edit.size_bytes()
+    }
+
+    /// Whether it changes nothing.
+    pub fn is_note(&self) -> bool {
+        self.key.space() != Space::User
+    }
+
+    fn note(encoded_key: &[u8], contents: Value) -> Self {
+        let key = Key::from_encoded(encoded_key).expect("a note's key is well formed");
+        Self { key, edit: Edit::Set(Some(contents)) }
+    }
+}
+
+/// Stands for a transaction's caller: the start of its token's hash. The archive's tokens name it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Display)]
+#[display("{:016x}", u64::from_be_bytes(self.0))]
+pub struct CallerMark([u8; 8]);
+
+impl CallerMark {
+    /// Whoever showed a node's certificate.
+    pub const CERTIFICATE: Self = Self([0; 8]);
+    const NOTE: &[u8] = b"ic";
+
+    /// That of the token with this hash.
+    pub fn of_token(hash: &TokenHash) -> Self {
+        Self(*hash.first_chunk().expect("a hash is longer"))
+    }
+
+    /// The note that says that `bearer` is the caller.
+    pub fn note(bearer: &Bearer) -> Change {
+        let mark =
+            if bearer.is_certificate() { Self::CERTIFICATE } else { Self::of_token(&bearer.hash) };
+        Change::note(Self::NOTE, mark.0[..].into())
+    }
+}
+
+/// What is noted of a workflow that aborted under an id.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Abort {
+    /// Its name and its code.
+    pub workflow: (Value, DeploymentId),
+    /// Why.
+    pub code: String,
+    /// The users' keys that it had used.
+    pub keys: Vec<Key>,
+}
+
+impl Abort {
+    /// The encoded key of its note.
+    pub const NOTE: &[u8] = b"ia";
+
+    /// As it is stored.
+    pub fn note(&self) -> Change {
+        Change::note(Self::NOTE, postcard::to_stdvec(self).expect("it is plain data").into())
     }
 }
 
@@ -47,6 +99,18 @@ pub enum Edit {
         /// As JSON.
         value: Option<Value>,
     },
+}
+
+impl Edit {
+    /// That of its sort key and its value.
+    pub fn size_bytes(&self) -> usize {
+        let (name_bytes, value) = match self {
+            Self::Set(value) => (0, value.as_ref()),
+            Self::Add(_) => (0, None),
+            Self::SetEntry { sort_key, value } => (sort_key.len(), value.as_ref()),
+        };
+        name_bytes + value.map_or(0, |value| value.len())
+    }
 }
 
 /// What a [`Write`] is to a user.
@@ -74,6 +138,8 @@ pub struct Write {
 }
 
 /// One transaction that wrote anything. That includes a run which aborted under an id.
+///
+/// The archive's index reads its bytes by hand.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Transaction {
     /// Its [time](crate::time). Those of one tenure that share a time keep their order.
@@ -85,6 +151,7 @@ pub struct Transaction {
     /// One for each key.
     pub writes: Vec<Write>,
     /// The changes that are not just one of the writes, in order. They come before those that are.
+    /// Any notes follow.
     pub explained: Vec<Change>,
 }
 
@@ -94,11 +161,31 @@ impl Transaction {
         Some(self.writes.iter().find(|write| write.meaning == Meaning::Outcome)?.key.name())
     }
 
+    fn noted(&self, encoded_key: &[u8]) -> Option<&Value> {
+        let mut notes = self.explained.iter().rev().take_while(|change| change.is_note());
+        let Edit::Set(contents) = &notes.find(|note| note.key.encoded() == encoded_key)?.edit
+        else {
+            return None;
+        };
+        contents.as_ref()
+    }
+
+    /// Who asked for it, if the cluster is secured and that was no timer.
+    pub fn caller(&self) -> Option<CallerMark> {
+        Some(CallerMark(*self.noted(CallerMark::NOTE)?.first_chunk()?))
+    }
+
+    /// What is noted of it, if it aborted.
+    pub fn abort(&self) -> Option<Abort> {
+        postcard::from_bytes(self.noted(Abort::NOTE)?).ok()
+    }
+
     /// Applied in order to the state before it, these give the state after it. It must have been
     /// [resolved](crate::totals::Totals::resolve).
     pub fn changes(&self) -> impl Iterator<Item = (&Key, Edit)> {
         let sets = self.writes.iter().filter(|write| write.meaning == Meaning::Set);
-        let explained = self.explained.iter().map(|change| (&change.key, change.edit.clone()));
+        let explained = self.explained.iter().filter(|change| !change.is_note());
+        let explained = explained.map(|change| (&change.key, change.edit.clone()));
         let sets = sets.map(|write| (&write.key, Edit::Set(write.value.clone())));
         explained.chain(sets).map(|(key, edit)| match edit {
             Edit::Set(Some(stored)) if is_tombstone(&stored) => (key, Edit::Set(None)),
@@ -116,6 +203,10 @@ pub const CURSOR_HEADER: &str = "leaseflow-cursor";
 pub struct FeedQuery {
     /// A cursor. With none, the feed begins at the earliest that is kept.
     pub after: Option<String>,
+    /// With no cursor, the earliest `at` of a line.
+    pub since_unix_ms: Option<u64>,
+    /// The latest.
+    pub until_unix_ms: Option<u64>,
     /// Only the changes to keys that begin with this.
     pub prefix: String,
     /// Only those to this share of the keys.

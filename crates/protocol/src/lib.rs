@@ -18,6 +18,7 @@ pub mod expiry;
 pub mod failure;
 pub mod feed;
 pub mod guard;
+pub mod history;
 pub mod id;
 mod index;
 mod json;

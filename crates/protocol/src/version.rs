@@ -96,6 +96,8 @@ impl ClusterVersion {
     pub const NAMED_CHECKS: Self = Self(26);
     /// A token may have an end, a maker and prefixes. There are issuers, and an audit log.
     pub const CREDENTIALS: Self = Self(26);
+    /// The archive notes each transaction's caller and each abort's keys, and has an index.
+    pub const HISTORY: Self = Self(26);
     /// A crowded store's clients open streams on a standing connection to each node.
     pub const STREAMS: Self = Self(26);
     /// The last release's. A worker serves no earlier one: it raises such a cluster to this first.

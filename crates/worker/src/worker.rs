@@ -15,7 +15,7 @@ use tokio::task::coop::unconstrained;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::admin::{deployments, overview};
-use crate::archive::{keeper, scans};
+use crate::archive::{indexing, keeper, scans};
 use crate::clients::budget::Budget;
 use crate::clients::limits::{ConcurrencyLimits, MemoryBudget, PATIENCE};
 use crate::clients::preparing;
@@ -251,6 +251,7 @@ fn start_shell(
     shell.tasks.spawn(keeper::keep(shell.clone()));
     shell.tasks.spawn(keeper::stand_by(shell.clone()));
     shell.tasks.spawn(scans::share(shell.clone()));
+    shell.tasks.spawn(indexing::share(shell.clone()));
     shell.tasks.spawn(looking::keep(shell.clone()));
     shell.tasks.spawn(yielding::watch(shell.clone()));
     shell.tasks.spawn(guarding::tell_of_abandoned(shell.clone()));

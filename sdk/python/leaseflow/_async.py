@@ -200,6 +200,8 @@ class AsyncClient:
         self,
         *,
         after: str | None = None,
+        since_ms: int | None = None,
+        until_ms: int | None = None,
         prefix: str = "",
         share: str | None = None,
         follow: bool = False,
@@ -209,13 +211,35 @@ class AsyncClient:
 
         Unless it follows, it ends at a cut that has every commit acknowledged before it began.
         """
-        feed = self._feed({"after": after, "prefix": prefix, "share": share}, follow, timeout_s)
+        query = {"after": after, "prefix": prefix, "share": share} | times_of(since_ms, until_ms)
+        feed = self._feed(query, follow, timeout_s)
         try:
             while lines := await feed.next():
                 for line in lines:
                     yield line
         finally:
             await feed.close()
+
+    async def history(
+        self,
+        key: str,
+        *,
+        since_ms: int | None = None,
+        until_ms: int | None = None,
+        timeout_s: float | None = None,
+    ) -> AsyncIterator[dict[str, Any]]:
+        """Each line of one key's history, oldest first. With neither time, it is the last day.
+
+        A line with "gap" says that changes may be missing. The timeout is for each page.
+        """
+        query = {"name": key} | times_of(since_ms, until_ms)
+        while True:
+            page = await self._history_page(query, timeout_s)
+            for line in page["lines"]:
+                yield line
+            if page["next"] is None:
+                return
+            query["after"] = page["next"]
 
     async def events(
         self, topic: str, *, max: int = EVENTS_MAX, lease_s: float = LEASE_S_DEFAULT
@@ -279,6 +303,11 @@ class AsyncClient:
         return Feed(
             self._settle, given, follow, self._timeout_s if timeout_s is None else timeout_s
         )
+
+    async def _history_page(self, query: dict[str, str], timeout_s: float | None) -> Body:
+        _checked("a key", query["name"])
+        path = f"/v1/by-name/history?{urlencode(query)}&limit={PAGE_KEYS}"
+        return await self._settle(Request("GET", path, {}, reads="lines"), timeout_s)
 
     def _reader(self, topic: str, max: int, lease_s: float) -> Reader:
         return Reader(self._acks, self._receive, topic, max, lease_s)
@@ -348,6 +377,11 @@ async def outlast(call: Coroutine[Any, Any, T]) -> T | None:
             raise
     await asyncio.sleep(RECEIVE_WAIT_S)
     return None
+
+
+def times_of(since_ms: int | None, until_ms: int | None) -> dict[str, str]:
+    times = {"since_unix_ms": since_ms, "until_unix_ms": until_ms}
+    return {name: str(int(it)) for name, it in times.items() if it is not None}
 
 
 def watch_of(name: str, args: Any) -> Operation:

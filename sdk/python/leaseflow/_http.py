@@ -38,8 +38,8 @@ class Request(NamedTuple):
     path: str
     headers: dict[str, str]
     body: bytes = b""
-    # What it reads, if anything: "value", "keys", "events", "changes", "digest", "token" or
-    # "outcome".
+    # What it reads, if anything: "value", "keys", "events", "changes", "lines", "digest",
+    # "token" or "outcome".
     reads: str | None = None
 
 

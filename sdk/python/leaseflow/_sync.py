@@ -17,6 +17,7 @@ from ._async import (
     Urls,
     listed_ids,
     outlast,
+    times_of,
     watch_of,
 )
 from ._events import EVENTS_MAX
@@ -143,6 +144,8 @@ class Client:
         self,
         *,
         after: str | None = None,
+        since_ms: int | None = None,
+        until_ms: int | None = None,
         prefix: str = "",
         share: str | None = None,
         follow: bool = False,
@@ -152,7 +155,7 @@ class Client:
 
         Unless it follows, it ends at a cut that has every commit acknowledged before it began.
         """
-        query = {"after": after, "prefix": prefix, "share": share}
+        query = {"after": after, "prefix": prefix, "share": share} | times_of(since_ms, until_ms)
         feed = self._client._feed(query, follow, timeout_s)
         try:
             while lines := own_thread().wait(feed.next()):
@@ -160,6 +163,26 @@ class Client:
         finally:
             if own_thread().can_wait():
                 own_thread().wait(feed.close())
+
+    def history(
+        self,
+        key: str,
+        *,
+        since_ms: int | None = None,
+        until_ms: int | None = None,
+        timeout_s: float | None = None,
+    ) -> Iterator[dict[str, Any]]:
+        """Each line of one key's history, oldest first. With neither time, it is the last day.
+
+        A line with "gap" says that changes may be missing. The timeout is for each page.
+        """
+        query = {"name": key} | times_of(since_ms, until_ms)
+        while True:
+            page = own_thread().wait(self._client._history_page(query, timeout_s))
+            yield from page["lines"]
+            if page["next"] is None:
+                return
+            query["after"] = page["next"]
 
     def events(
         self, topic: str, *, max: int = EVENTS_MAX, lease_s: float = LEASE_S_DEFAULT

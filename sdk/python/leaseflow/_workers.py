@@ -54,7 +54,8 @@ class Workers:
         self._receives = Gate(lambda: math.inf)
         # The patience that these have lately needed. A loop that began each call afresh would
         # hang up on a slow cluster for ever.
-        self._needed_s: dict[str | None, float] = {"events": 0, "changes": 0}
+        # A history waits for the archive's next cuts.
+        self._needed_s: dict[str | None, float] = {"events": 0, "changes": 0, "lines": math.inf}
 
     async def settle(self, request: Operation | Request, timeout_s: float) -> Body:
         """Gives the body of an answer that is neither refused nor unknown."""
@@ -95,7 +96,7 @@ class Workers:
             if body.get("status") not in ("refused", "unknown"):
                 self._add_tokens(TOKENS_PER_OUTCOME + (overloads > 0))
                 # Finding no events is quick, and says nothing of how long it takes to lease some.
-                if reads in self._needed_s and body.get(reads or ""):
+                if reads in ("events", "changes") and body.get(reads or ""):
                     self._needed_s[reads] = 2 * (time.monotonic() - sent)
                 return body
             if isinstance(request, Operation):

@@ -94,6 +94,9 @@ class Waiting:
     def changes(self, **options):
         return self.step_through(self.client.changes(**options))
 
+    def history(self, key, **options):
+        return self.step_through(self.client.history(key, **options))
+
     def watch(self, name, args):
         return self.step_through(self.client.watch(name, args))
 

@@ -9,6 +9,8 @@ const RUN_OPTIONS = ["id", "firstSentMs", "timeoutMs", "traceparent"];
 const OPTION_TYPES = {
   timeoutMs: "number",
   firstSentMs: "number",
+  sinceMs: "number",
+  untilMs: "number",
   limit: "number",
   reverse: "boolean",
   follow: "boolean",

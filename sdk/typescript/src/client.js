@@ -10,7 +10,7 @@ const { AbortedError, AddressError, GapError, LeaseflowError } = require("./answ
 const { RefusedError, UnknownError, resultOf } = require("./answers.js");
 const { RUN_OPTIONS, checkId, checkName, checkOptions, faultInOptions } = require("./answers.js");
 const { readEvents } = require("./events.js");
-const { readFeed } = require("./feed.js");
+const { queryOf, readFeed, timesOf } = require("./feed.js");
 const { toJson } = require("./json.js");
 const { outlast } = require("./outlast.js");
 const { TokenFile } = require("./token-file.js");
@@ -22,6 +22,7 @@ const TIMEOUT_MS_DEFAULT = 10_000;
 /** Any other is left out, since tracing is no reason to fail a call. */
 const TRACEPARENT = /^[!-~]{1,256}$/;
 const PAGE_KEYS = 1000;
+const TIME_OPTIONS = ["sinceMs", "untilMs", "timeoutMs"];
 /** Within the time that a worker is given to answer. */
 const RECEIVE_WAIT_MS = 500;
 /** How long each request of a watch waits, and so how long a frozen worker goes unnoticed. */
@@ -159,8 +160,25 @@ class Client {
 
   /** @param {import("../client.js").ChangesOptions} options @param {unknown[]} surplus */
   async *changes(options = {}, ...surplus) {
-    checkOptions(options, ["after", "prefix", "share", "follow", "signal", "timeoutMs"], surplus);
+    checkOptions(
+      options,
+      [...TIME_OPTIONS, "after", "prefix", "share", "follow", "signal"],
+      surplus,
+    );
     yield* readFeed(this.#workers, options.timeoutMs ?? this.#timeoutMs, options);
+  }
+
+  /** @param {string} key @param {import("../client.js").HistoryOptions} options @param {unknown[]} surplus */
+  async *history(key, options = {}, ...surplus) {
+    checkOptions(options, TIME_OPTIONS, surplus);
+    checkName("a key", key);
+    for (let after; after !== null;) {
+      const query = queryOf({ name: key, ...timesOf(options), limit: `${PAGE_KEYS}`, after });
+      const request = { method: "GET", path: `/v1/by-name/history?${query}`, reads: "lines" };
+      const page = await this.#workers.settle(request, options.timeoutMs ?? this.#timeoutMs);
+      yield* page.lines;
+      after = page.next;
+    }
   }
 
   /** @param {string} topic @param {import("../client.js").EventsOptions} options @param {unknown[]} surplus */

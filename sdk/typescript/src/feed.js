@@ -18,11 +18,11 @@ const MARKED = "end=marked";
  * @param {import("./workers.js").Workers} workers @param {number} timeoutMs
  * @param {import("../client.js").ChangesOptions} options
  */
-async function* readFeed(workers, timeoutMs, { after, prefix, share, follow, signal }) {
+async function* readFeed(workers, timeoutMs, { after, prefix, share, follow, signal, ...times }) {
   let deadline = Infinity;
   while (!signal?.aborted) {
     const request = {
-      ...requestFor({ after, prefix, share, follow: `${Boolean(follow)}` }),
+      ...requestFor({ after, ...timesOf(times), prefix, share, follow: `${Boolean(follow)}` }),
       signal,
     };
     let isWhole = true;
@@ -46,18 +46,31 @@ async function* readFeed(workers, timeoutMs, { after, prefix, share, follow, sig
   }
 }
 
+/** @param {import("../client.js").HistoryOptions} options */
+function timesOf({ sinceMs, untilMs }) {
+  const [since, until] = [sinceMs, untilMs].map((it) =>
+    it === undefined ? it : `${Math.floor(it)}`,
+  );
+  return { since_unix_ms: since, until_unix_ms: until };
+}
+
 /** @param {Record<string, string | undefined>} options */
-function requestFor(options) {
+function queryOf(options) {
   const query = Object.entries(options).flatMap(([name, value]) => {
     if (value === undefined) return [];
     checkName(name, value);
     return `${name}=${encodeURIComponent(value)}`;
   });
+  return query.join("&");
+}
+
+/** @param {Record<string, string | undefined>} options */
+function requestFor(options) {
   const headers = {
     accept: `application/jsonl; ${MARKED}, */*`,
     "leaseflow-heartbeat-ms": String(HEARTBEAT_MS),
   };
-  return { method: "GET", path: `/v1/changes?${query.join("&")}`, headers, reads: "changes" };
+  return { method: "GET", path: `/v1/changes?${queryOf(options)}`, headers, reads: "changes" };
 }
 
 /**
@@ -106,4 +119,4 @@ function gapError({ cursor, gap }) {
   return new GapError("gap", `${message}; begin again with an export`, { cursor });
 }
 
-module.exports = { readFeed };
+module.exports = { queryOf, readFeed, timesOf };

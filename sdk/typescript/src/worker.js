@@ -41,7 +41,7 @@ const REPEATED_PATH_BYTES_MAX = 4096;
 const NOT_A_WORKER = "it is not a Leaseflow worker";
 
 /**
- * What it `reads`, if anything, is "value", "keys", "events", "changes", "digest", "token" or "outcome".
+ * What it `reads`, if anything, is "value", "keys", "events", "changes", "lines", "digest", "token" or "outcome".
  * @typedef {{ method: string, path: string, headers?: Record<string, string>, body?: string, signal?: AbortSignal, reads?: string }} Request
  */
 

@@ -48,6 +48,8 @@ class Workers {
   #neededMs = new Map([
     ["events", 0],
     ["changes", 0],
+    // A history waits for the archive's next cuts.
+    ["lines", Infinity],
   ]);
 
   /** @param {Worker[]} all */

@@ -39,6 +39,8 @@ pub enum Feature {
     Generations,
     /// Commits read from the change feed.
     Feed,
+    /// Changes compared in keys' histories.
+    History,
     /// Values compared in a restore of the archive.
     Archive,
     /// Faults of the standby.
@@ -58,6 +60,7 @@ impl fmt::Display for Feature {
             Self::Collections => "commits on sorted collections",
             Self::Generations => "rows in generations",
             Self::Feed => "commits read from the feed",
+            Self::History => "changes in keys' histories",
             Self::Archive => "values restored from the archive",
             Self::StandbyFaults => "faults of the standby",
             Self::Standby => "values in the promoted standby",

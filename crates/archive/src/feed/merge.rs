@@ -3,19 +3,19 @@
 //! A segment is only nearly in the order of its times. So blocks are read in the order of their
 //! earliest times, and a line waits until no unread block could have one before it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
+use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use leaseflow_protocol::archive::Cut;
-use leaseflow_protocol::feed::Transaction;
+use leaseflow_protocol::feed::{CallerMark, Transaction};
 use leaseflow_protocol::totals::Totals;
 use leaseflow_protocol::{Key, Version};
 
-use super::{Cursor, Filter, Place, push_line};
+use super::{Cursor, Filter, Place, Style, push_line, spelled_time};
 use crate::blocks::{Block, OBJECTS_AT_ONCE, grouped};
 use crate::error::Error;
-use crate::history::time;
 use crate::layout::{Name, StoredCut};
 use crate::objects::Archive;
 use crate::packing;
@@ -26,14 +26,15 @@ const KEPT_BYTES_MAX: usize = 4 << 20;
 /// No more blocks join a step once it has this much.
 const STEP_BYTES: usize = 2 << 20;
 /// About what a line takes besides its changes.
-const LINE_BYTES: usize = 128;
+const LINE_BYTES: usize = 192;
 
 /// The lines of one cut that are yet to be made.
 pub struct Lines {
     archive: Archive,
     from: Cursor,
-    filter: Filter,
-    unix_ms: u64,
+    style: Arc<Style>,
+    /// The cut's date.
+    pub unix_ms: u64,
     steps: VecDeque<Vec<(Block, Span)>>,
     waiting: Vec<(Place, Line)>,
     /// Read when a line first needs them.
@@ -46,14 +47,17 @@ struct Span {
     count: u64,
     /// How many of the segment's are before them.
     preceding: u64,
+    callers: BTreeSet<CallerMark>,
 }
 
 impl Span {
     fn of(block: &[u8]) -> Option<Self> {
-        let mut span = Self { earliest: Version(u64::MAX), count: 0, preceding: 0 };
+        let (earliest, callers) = (Version(u64::MAX), BTreeSet::new());
+        let mut span = Self { earliest, count: 0, preceding: 0, callers };
         packing::unpack(block, |transaction: Transaction| {
             span.earliest = span.earliest.min(transaction.time);
             span.count += 1;
+            span.callers.extend(transaction.caller());
         })?;
         Some(span)
     }
@@ -89,10 +93,15 @@ impl Lines {
                 count += span.count;
             }
         }
+        let mut callers = BTreeMap::new();
+        for mark in BTreeSet::from_iter(blocks.iter().flat_map(|(_, span)| span.callers.clone())) {
+            callers.insert(mark, archive.caller(cut.0, cut.1, mark).await?);
+        }
+        let style = Arc::new(Style { filter, at: spelled_time(unix_ms), callers });
         blocks.sort_by_key(|(_, span)| span.earliest);
         let steps = grouped(blocks, STEP_BYTES).into();
         let (waiting, totals) = Default::default();
-        Ok(Box::new(Self { archive, from, filter, unix_ms, steps, waiting, totals }))
+        Ok(Box::new(Self { archive, from, style, unix_ms, steps, waiting, totals }))
     }
 
     /// About the size of the lines that the next step will have in hand.
@@ -130,7 +139,7 @@ impl Lines {
     }
 
     async fn read(&self, (block, span): (Block, Span)) -> Result<Vec<(Place, Line)>, Error> {
-        let (from, filter) = (self.from, self.filter.clone());
+        let (from, style) = (self.from, self.style.clone());
         let (tenure, mut count) = (block.tenure, span.preceding);
         let usual_bytes = block.unpacked_bytes / span.count.max(1) as usize / 4 * 5 + LINE_BYTES;
         let take = move |lines: &mut Vec<_>, transaction: Transaction| {
@@ -140,11 +149,11 @@ impl Lines {
                 && from.exported.is_none_or(|(it, _)| transaction.snapshot >= it);
             let cursor = is_due.then_some(Cursor { place, ..from });
             let mut split = transaction.writes.iter().filter_map(|write| write.total_of());
-            if split.any(|name| filter.wants(&Key::user(name))) {
+            if split.any(|name| style.filter.wants(&Key::user(name))) {
                 lines.push((place, Line::Unresolved((transaction, cursor).into())));
             } else if let Some(cursor) = cursor {
                 let mut text = Vec::with_capacity(usual_bytes);
-                push_line(&mut text, cursor, &transaction, &filter);
+                push_line(&mut text, cursor, &transaction, &style);
                 lines.extend((!text.is_empty()).then_some((place, Line::Text(text))));
             }
         };
@@ -163,14 +172,14 @@ impl Lines {
                 Line::Unresolved(unresolved) => {
                     let (mut transaction, cursor) = *unresolved;
                     self.totals.as_mut().expect("they were read for it").resolve(&mut transaction);
-                    cursor.inspect(|it| push_line(&mut text, *it, &transaction, &self.filter));
+                    cursor.inspect(|it| push_line(&mut text, *it, &transaction, &self.style));
                 }
             }
         }
         if unread.is_some() {
             return (text, Rest::More(self));
         }
-        let (after, resolved) = (self.from.past(self.from.tick()), time(self.unix_ms));
+        let (after, resolved) = (self.from.past(self.from.tick()), &self.style.at);
         super::push(
             &mut text,
             format_args!("{{\"cursor\":\"{after}\",\"resolved\":\"{resolved}\"}}\n"),

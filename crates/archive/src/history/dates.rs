@@ -49,7 +49,7 @@ pub(super) async fn crossings<Date: Future<Output = Result<u64, Error>>>(
 }
 
 /// The last cut that is dated by `limit_ms`, as `first` is. Also gives the loss of the next, if any.
-pub(super) async fn last_dated_by<Date: Future<Output = Result<u64, Error>>>(
+pub(crate) async fn last_dated_by<Date: Future<Output = Result<u64, Error>>>(
     limit_ms: u64,
     [first, last]: [Tick; 2],
     date_of: impl Fn(Tick) -> Date,

@@ -8,12 +8,19 @@ use leaseflow_protocol::feed::{FeedQuery, Share};
 
 use crate::output;
 use crate::remote::Remote;
+use crate::terminal::parse_time;
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct Args {
     /// Go on from a line's cursor, or an export's. Without it, from the earliest that is kept.
     #[arg(long, value_name = "CURSOR")]
     after: Option<String>,
+    /// From this time, such as 2027-01-08, 2027-01-08T09:30:00Z, or 2h for so long ago.
+    #[arg(long, value_name = "TIME", value_parser = parse_time, conflicts_with = "after")]
+    since: Option<u64>,
+    /// Up to this time.
+    #[arg(long, value_name = "TIME", value_parser = parse_time, conflicts_with = "follow")]
+    until: Option<u64>,
     /// Only the changes to keys that begin with this.
     #[arg(long)]
     prefix: Option<String>,
@@ -27,9 +34,13 @@ pub(crate) struct Args {
     remote: Remote,
 }
 
-pub(crate) async fn run(Args { after, prefix, share, follow, remote }: Args) -> Result<()> {
+pub(crate) async fn run(
+    Args { after, since, until, prefix, share, follow, remote }: Args,
+) -> Result<()> {
     const UNWRITABLE: &str = "cannot write the feed";
-    let query = FeedQuery { after, prefix: prefix.unwrap_or_default(), share, follow };
+    let prefix = prefix.unwrap_or_default();
+    let query =
+        FeedQuery { after, since_unix_ms: since, until_unix_ms: until, prefix, share, follow };
     let (mut out, mut chunks) = (output::stdout()?, remote.connect().await?.changes(query));
     while let Some(chunk) = chunks.try_next().await? {
         let mut end = 0;

@@ -5,6 +5,7 @@ pub(crate) mod backup_contents;
 pub(crate) mod changes;
 pub(crate) mod dead_letters;
 pub(crate) mod each;
+pub(crate) mod history;
 pub(crate) mod import;
 pub(crate) mod read;
 pub(crate) mod restore;

@@ -12,18 +12,27 @@ use leaseflow_protocol::limits::LISTING_KEYS_MAX;
 
 use crate::output::{self, Destination};
 use crate::remote::Remote;
-use crate::terminal::printable;
+use crate::terminal::{parse_time, printable};
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct GetArgs {
     /// The key's name.
     key: String,
+    /// Print the value that it had at this time, from the archive: 2027-01-08T12:00:00Z, or 2h for so long ago.
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    at: Option<u64>,
     #[command(flatten)]
     remote: Remote,
 }
 
 pub(crate) async fn get(args: GetArgs) -> Result<()> {
-    let value = args.remote.connect().await?.get(&args.key).await?;
+    let client = args.remote.connect().await?;
+    if let Some(at_ms) = args.at {
+        let value = client.get_at(&args.key, at_ms).await?.value;
+        let value = value.with_context(|| format!("the key {:?} had no value then", args.key))?;
+        return Ok(writeln!(output::stdout()?, "{value}")?);
+    }
+    let value = client.get(&args.key).await?;
     let value = value.with_context(|| format!("the key {:?} has no value", args.key))?;
     Ok(writeln!(output::stdout()?, "{}", String::from_utf8_lossy(&value))?)
 }

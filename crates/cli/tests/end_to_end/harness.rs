@@ -20,6 +20,9 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 pub(crate) const BINARY: &str = env!("CARGO_BIN_EXE_leaseflow");
 pub(crate) const WORKFLOWS: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/tests/end_to_end/workflows/main.ts");
+/// Deploy these with `--allow-removing`. They can call any method of a transaction.
+pub(crate) const SDK_WORKFLOWS: &str =
+    concat!(env!("CARGO_MANIFEST_DIR"), "/../../sdk/typescript/test/workflows.ts");
 pub(crate) const WORKERS: usize = 4;
 pub(crate) const STORES: usize = 3;
 /// Only a test that is going to fail waits this long.

@@ -33,11 +33,15 @@ impl Transcript {
         &mut self,
         workflow: Option<(&str, DeploymentId)>,
         writes: &[Written],
-        explained: &[Change],
+        [explained, notes]: [&[Change]; 2],
     ) -> usize {
         let before = self.0.len();
         if !writes.is_empty() {
-            postcard::to_io(&(workflow, writes, explained), &mut self.0).expect("it is plain data");
+            let count = explained.len() + notes.len();
+            postcard::to_io(&(workflow, writes, count), &mut self.0).expect("it is plain data");
+            for change in explained.iter().chain(notes) {
+                postcard::to_io(change, &mut self.0).expect("it is plain data");
+            }
         }
         self.0.len() - before
     }

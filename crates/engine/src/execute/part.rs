@@ -7,6 +7,7 @@
 use std::borrow::Cow;
 use std::sync::{Arc, Mutex};
 
+use leaseflow_protocol::feed::{Abort, CallerMark, Change};
 use leaseflow_protocol::id::unquoted;
 use leaseflow_protocol::limits::{
     ENTRY_BYTES_MAX, SMALL_ARGUMENTS_BYTES_MAX, VALUE_BYTES_MAX, WORKFLOW_KEYS_CEILING,
@@ -15,8 +16,10 @@ use leaseflow_protocol::limits::{
 use leaseflow_protocol::membership::{DeploymentId, View};
 use leaseflow_protocol::portion::Era;
 use leaseflow_protocol::request::{Answer, Code, Operation, Outcome};
+use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::workflow::Runner;
 use leaseflow_protocol::{SnapshotEpoch, Tenure, Value, prefetch};
+use smallvec::SmallVec;
 
 use super::dating::{date_anew, date_if_old, is_outdated, needs_time};
 use super::full_disks;
@@ -245,8 +248,13 @@ impl Part {
                             break RunEnd::Answered(no);
                         }
                         let code = || runner.deployment().unwrap_or(self.deployment);
-                        journaled_bytes +=
-                            transcribe(run, &answer, code, &transaction, &mut self.timing);
+                        journaled_bytes += transcribe(
+                            run,
+                            &answer,
+                            (code, setting.1),
+                            &transaction,
+                            &mut self.timing,
+                        );
                         journaled_bytes += transaction.commit();
                         break RunEnd::Answered(answer);
                     }
@@ -297,7 +305,7 @@ impl Part {
 fn transcribe(
     run: &Run,
     answer: &Answer,
-    code: impl FnOnce() -> DeploymentId,
+    (code, view): (impl Fn() -> DeploymentId, &View),
     transaction: &Transaction<'_>,
     timing: &mut Timing,
 ) -> usize {
@@ -309,7 +317,20 @@ fn transcribe(
     // What any other run writes is only the deletion of expired keys.
     let writes = commits && !matches!(command, Command::Query(..));
     let workflow = command.call().filter(|_| writes).map(|(name, _)| (name, code()));
-    transaction.transcribe(workflow, command.id().map(unquoted).as_deref(), transcript)
+    let mut notes = SmallVec::<[Change; 2]>::new();
+    if view.version >= ClusterVersion::HISTORY {
+        if let Answer::Decided { outcome: Outcome::Aborted { code: why, .. }, .. } = answer
+            && let Some((name, _)) = command.call().filter(|_| transaction.has_written_an_id())
+        {
+            let workflow = (name.into(), code());
+            notes.push(Abort { workflow, code: why.clone(), keys: transaction.used_keys() }.note());
+        }
+        if let Some(bearer) = run.submission.bearer.as_ref().filter(|_| writes || !notes.is_empty())
+        {
+            notes.push(CallerMark::note(bearer));
+        }
+    }
+    transaction.transcribe(workflow, command.id().map(unquoted).as_deref(), &notes, transcript)
 }
 
 /// The answer for a batch that would keep too much of what it replaces.

@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 
 use super::keys::{Access, Transaction, USUAL_KEYS};
 use crate::archive::{Transcript, Written};
+use crate::layers::counters::Owner;
 
 impl Transaction<'_> {
     /// What this run has written to `key`, if anything.
@@ -26,6 +27,20 @@ impl Transaction<'_> {
         self.accesses.iter().enumerate().any(|(place, access)| {
             matches!(access, Access::Wrote(_)) && self.key(place).space() == Space::Id
         })
+    }
+
+    /// The users' keys that it has read or written, or used an escrow of.
+    pub(crate) fn used_keys(&self) -> Vec<Key> {
+        let places = self.accesses.iter().enumerate();
+        let used = places.filter(|(_, access)| !matches!(access, Access::Untouched));
+        let of_user = |key: &Key| match key.space() {
+            Space::User => Some(key.clone()),
+            _ => Owner::of(key).map(|(_, counter)| Key::user(counter)),
+        };
+        let mut keys = Vec::from_iter(used.filter_map(|(place, _)| of_user(self.key(place))));
+        keys.sort_unstable();
+        keys.dedup();
+        keys
     }
 
     /// A layer is about to write the user's key `name`, in a way that is no put or delete.
@@ -74,6 +89,7 @@ impl Transaction<'_> {
         &self,
         workflow: Option<(&str, DeploymentId)>,
         id: Option<&str>,
+        notes: &[Change],
         transcript: &mut Transcript,
     ) -> usize {
         let explained = self.explained.as_ref().expect("it was told to explain");
@@ -90,6 +106,6 @@ impl Transaction<'_> {
                 (cell.key.stable_hash() as u8, (cell.writes > 0).then(|| cell.value.clone()));
             writes.push(Written { cell: index as u32, check, meaning, replaced });
         }
-        transcript.push(workflow, &writes, &explained.changes)
+        transcript.push(workflow, &writes, [&explained.changes, notes])
     }
 }

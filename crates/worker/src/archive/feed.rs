@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
-use leaseflow_archive::feed::{Cursor, Filter, Lines, Rest, gap_line};
+use leaseflow_archive::feed::{Cursor, Filter, Kept, Lines, Rest, gap_line, spelled_time};
 use leaseflow_archive::{Archive, Error, Name, Start, StoredCut};
 use leaseflow_protocol::SnapshotEpoch;
 use leaseflow_protocol::archive::{ArchiveRequest, Progress};
@@ -16,6 +16,7 @@ use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::time::{Archiving, Tick, Timeline};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::history::Times;
 use super::progress::{POLL_INTERVAL, current, tell};
 use crate::clients::budget::{Loan, Purpose, RETRY_INTERVAL};
 use crate::clients::connection::Connection;
@@ -39,6 +40,8 @@ pub(crate) struct Reader {
     filter: Filter,
     /// It ends with the first cut from this one on.
     end: Option<(Timeline, Tick)>,
+    /// And before the first that is dated later than wanted. It passes over those dated earlier.
+    times: Times,
     is_over: bool,
     cuts: BoxStream<'static, Result<Box<Lines>, Error>>,
     /// The rest of the cut that has been begun.
@@ -47,9 +50,30 @@ pub(crate) struct Reader {
     loan: Loan,
 }
 
-fn if_on(archiving: Option<Archiving>) -> Result<Archiving, Problem> {
-    let advice = "the archive is off, so there is no feed; run `leaseflow archive start`";
+pub(super) fn if_on(archiving: Option<Archiving>) -> Result<Archiving, Problem> {
+    let advice =
+        "the archive is off, so there is no feed or history; run `leaseflow archive start`";
     archiving.ok_or_else(|| Problem::new(Code::BadRequest, advice))
+}
+
+/// The refusal of a time or a cursor that is before all of `kept`.
+pub(super) fn not_kept(kept: &[Kept]) -> Problem {
+    let earliest = spelled_time(kept.first().map_or_else(unix_ms, |oldest| oldest.first.1));
+    let message = format!("the archive does not go back that far; its earliest time is {earliest}");
+    Problem::new(Code::CursorExpired, message)
+}
+
+/// The place before the first cut that is dated from `since_ms` on, or else the end.
+async fn cursor_since(shell: &Shell, archive: &Archive, since_ms: u64) -> Result<Cursor, Problem> {
+    loop {
+        let Progress { archiving, written, .. } = current(shell).await;
+        let kept = archive.kept((if_on(archiving)?.timeline, written)).await?;
+        if !kept.is_empty() {
+            return archive.cursor_since(&kept, since_ms).await?.ok_or_else(|| not_kept(&kept));
+        }
+        archive.identity().await?;
+        sleep(POLL_INTERVAL).await;
+    }
 }
 
 impl Reader {
@@ -57,7 +81,7 @@ impl Reader {
     pub(crate) async fn open(
         shell: Arc<Shell>,
         connection: &Arc<Connection>,
-        after: Option<Cursor>,
+        (after, times): (Option<Cursor>, Times),
         filter: Filter,
         follows: bool,
     ) -> Result<Option<Self>, Problem> {
@@ -77,6 +101,9 @@ impl Reader {
                 }
                 cursor
             }
+            None if let Some(since_ms) = times.since_ms => {
+                cursor_since(&shell, &archive, since_ms).await?
+            }
             None => loop {
                 match timeline_after(&archive, Timeline(0)).await? {
                     Some((timeline, start, _)) => break Cursor::after(timeline, start.first),
@@ -88,7 +115,7 @@ impl Reader {
             ((!follows).then(|| (now.timeline, now.tick_max())), stream::empty().boxed());
         let (cut, loan) = (None, shell.limits.feed_lines.lend(connection, Purpose::Stream));
         let (url, is_over) = (now.url, false);
-        Ok(Some(Self { shell, archive, url, cursor, filter, end, is_over, cuts, cut, loan }))
+        Ok(Some(Self { shell, archive, url, cursor, filter, end, times, is_over, cuts, cut, loan }))
     }
 
     /// Some whole lines, unless it has ended.
@@ -128,6 +155,8 @@ impl Reader {
                     }
                 }
                 return Ok(Some(lines));
+            } else if self.is_over {
+                return Ok(None);
             }
             let progress = timeout(STORE_SILENCE_MAX, tell(&self.shell, ArchiveRequest::Status));
             let late =
@@ -150,6 +179,15 @@ impl Reader {
             begun => begun,
         };
         let Some(cut) = cut else { return Ok(None) };
+        if cut.unix_ms > self.times.until_ms {
+            self.is_over = true;
+            return Ok(None);
+        } else if self.times.since_ms.is_some_and(|since_ms| cut.unix_ms < since_ms) {
+            // That time was yet to come.
+            let after = Cursor::after(self.cursor.timeline, self.cursor.tick());
+            return Ok(Some((vec![b'\n'], Rest::After(after))));
+        }
+        self.times.since_ms = None;
         let bytes = cut.step_bytes().saturating_sub(OWN_BYTES).min(LINES_BYTES_MAX);
         while !self.loan.resize(bytes, LINES_BYTES_MAX) {
             sleep(RETRY_INTERVAL).await;

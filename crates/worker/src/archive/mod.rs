@@ -10,6 +10,8 @@
 //! | `bases` | Having a base scanned, and dropping what is too old |
 //! | `scans` | Each worker's share of that scan |
 //! | `feed` | Reading the change feed for a client |
+//! | `history` | Reading one key's history, and its past values |
+//! | `indexing` | Each worker's share of making the index for that |
 //! | `revocations` | Waiting until it has a revocation |
 //! | `setting` | Turning the archive on and off |
 //! | `progress` | Asking the store how it stands |
@@ -18,7 +20,9 @@ mod audits;
 mod bases;
 mod cuts;
 pub(crate) mod feed;
+pub(crate) mod history;
 pub(crate) mod holding;
+pub(crate) mod indexing;
 pub(crate) mod keeper;
 mod mending;
 pub(crate) mod progress;

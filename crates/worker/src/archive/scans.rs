@@ -6,7 +6,7 @@
 //! While nothing commits, several ranges of a shard are read at once. What is saved is one cursor and
 //! the pages before it, so a later range's pages are listed only once the earlier ranges have ended.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::future::pending;
 use std::mem;
@@ -15,12 +15,14 @@ use std::time::Duration;
 
 use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
+use leaseflow_archive::index::Outline;
 use leaseflow_archive::{Archive, Error, Name, Scan, StoredCut};
 use leaseflow_net::fan_out::all_or_first_error;
 use leaseflow_protocol::archive::{ArchiveRequest, Scanned};
 use leaseflow_protocol::membership::rendezvous_hash;
 use leaseflow_protocol::store::Shard;
-use leaseflow_protocol::time::{Archiving, Scanning, Timeline};
+use leaseflow_protocol::time::{Archiving, Scanning, Tick, Timeline};
+use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{AfterImage, Key, Space, Tenure};
 use tokio::time::{Instant, sleep};
 
@@ -91,6 +93,7 @@ async fn scan(shell: &Shell, archive: &Archive, duty: &Duty, shard: Shard) -> Re
     let ranges = RANGES_MAX / duty.shards.len().min(SHARDS_AT_ONCE);
     // Those of the last space that is left.
     let mut parts = VecDeque::new();
+    let mut outlines = BTreeMap::new();
     loop {
         let is_idle = is_idle(shell, archive, timeline).await;
         let (rests, at_once) = if is_idle { (0, ranges) } else { (rests, 1) };
@@ -105,7 +108,8 @@ async fn scan(shell: &Shell, archive: &Archive, duty: &Duty, shard: Shard) -> Re
                 parts.extend(range.split(shell.store.as_ref(), at_once).into_iter().map(part));
             }
             let copy = |part| copy(shell, archive, duty, part, rests, due);
-            all_or_first_error(parts.iter_mut().take(at_once).map(copy)).await?;
+            let copied = all_or_first_error(parts.iter_mut().take(at_once).map(copy)).await?;
+            outlines.extend(copied.into_iter().flatten());
             while let Some(Part { range, pages, keys }) = parts.front_mut() {
                 scan.pages.append(pages);
                 scan.keys += mem::take(keys);
@@ -118,6 +122,9 @@ async fn scan(shell: &Shell, archive: &Archive, duty: &Duty, shard: Shard) -> Re
         }
         let keys = parts.iter().fold(scan.keys, |keys, part| keys + part.keys);
         let scanned = Scanned { is_whole: scan.left.is_empty(), keys };
+        if scanned.is_whole && shell.standing.borrow().view.version >= ClusterVersion::HISTORY {
+            archive.put_outlines(timeline, (after, shard), &scan.pages, outlines.clone()).await?;
+        }
         archive
             .put(timeline, if scanned.is_whole { whole } else { partial }, [scan.clone()])
             .await?;
@@ -143,20 +150,22 @@ async fn copy(
     part: &mut Part,
     rests: u32,
     due: Instant,
-) -> Result<(), Error> {
-    let mut unsent = None;
+) -> Result<Vec<(u64, Outline)>, Error> {
+    let (mut unsent, mut outlines) = (None, Vec::new());
     loop {
         let reading = read(shell, &mut part.range, rests);
-        let (Page { replies, keys }, ()) =
+        let (Page { replies, keys }, outline) =
             try_join(reading, upload(archive, duty.timeline, unsent.take())).await?;
+        outlines.extend(outline);
         if keys > 0 {
             let number = rand::random();
-            unsent = Some((Name::Page(duty.scanning.after, number), replies));
+            unsent = Some(((duty.scanning.after, number), replies));
             part.pages.push(number);
             part.keys += keys;
         }
         if part.range.next.is_none() || Instant::now() >= due {
-            return upload(archive, duty.timeline, unsent).await;
+            outlines.extend(upload(archive, duty.timeline, unsent).await?);
+            return Ok(outlines);
         }
     }
 }
@@ -168,14 +177,18 @@ async fn is_idle(shell: &Shell, archive: &Archive, timeline: Timeline) -> bool {
     latest.is_ok_and(|latest| latest.cut.tenures.is_empty())
 }
 
+/// The cut that its base is after, and its number.
+type PageName = (Tick, u64);
+
 async fn upload(
     archive: &Archive,
     timeline: Timeline,
-    page: Option<(Name, Vec<Vec<AfterImage>>)>,
-) -> Result<(), Error> {
-    let Some((name, replies)) = page else { return Ok(()) };
+    page: Option<(PageName, Vec<Vec<AfterImage>>)>,
+) -> Result<Option<(u64, Outline)>, Error> {
+    let Some((name, replies)) = page else { return Ok(None) };
     let pair = |image: AfterImage| Some((image.key, image.record.value?));
-    archive.put(timeline, name, replies.into_iter().flatten().filter_map(pair)).await
+    let pairs = replies.into_iter().flatten().filter_map(pair);
+    Ok(Some((name.1, archive.put_page(timeline, name, pairs).await?)))
 }
 
 struct Page {

@@ -96,6 +96,7 @@ pub(crate) struct ConcurrencyLimits {
     pub(crate) feeds: Arc<Semaphore>,
     /// For the lines that those have in hand.
     pub(crate) feed_lines: Arc<Budget>,
+    pub(crate) histories: Arc<Semaphore>,
     pub(crate) lease_lookups: Arc<Semaphore>,
     /// Of deployments and of versions. They are not listings, which wait for every record group.
     pub(crate) reports: Arc<Semaphore>,
@@ -117,6 +118,7 @@ impl ConcurrencyLimits {
             exports: limit(4),
             feeds: limit(16),
             feed_lines: Budget::new(STREAM_PATIENCE),
+            histories: limit(4),
             lease_lookups: limit(64),
             reports: limit(4),
             listings: limit(4),

@@ -12,15 +12,16 @@ use leaseflow_protocol::feed::FeedQuery;
 use leaseflow_protocol::request::{Code, Problem};
 use tokio::time::timeout;
 
-use super::call::Call;
+use super::call::{Call, malformed};
 use super::export::{silence_max, while_allowed};
 use super::spelling::Failure;
 use super::streams::{check_can_stream, hang_up_if, streamed_lines};
 use crate::archive::feed::Reader;
+use crate::archive::history::Times;
 use crate::archive::setting;
 
 const SETTING_BYTES_MAX: usize = 4 << 10;
-const LATE: &str =
+pub(super) const LATE: &str =
     "the archive or the store did not answer in time; see `leaseflow archive status`";
 const EXPIRED: &str = "what follows that cursor is no longer kept, or it is another archive's; start \
                        again from `leaseflow export --cursor-file`";
@@ -45,15 +46,30 @@ pub(super) async fn stop(call: Call, body: Body) -> Result<Json<Status>, Failure
     call.change(LATE, setting::stop(&call.shell, seen, call.caller.token())).await.map(Json)
 }
 
+pub(super) fn check_times(since_ms: Option<u64>, until_ms: Option<u64>) -> Result<(), Problem> {
+    match since_ms.zip(until_ms) {
+        Some((since_ms, until_ms)) if since_ms > until_ms => Err(malformed("since is after until")),
+        _ => Ok(()),
+    }
+}
+
 pub(super) async fn changes(call: Call) -> Result<Response, Failure> {
-    let FeedQuery { after, prefix, share, follow } = call.query()?;
+    let FeedQuery { after, since_unix_ms, until_unix_ms, prefix, share, follow } = call.query()?;
     call.check_may_read(&prefix)?;
+    check_times(since_unix_ms, until_unix_ms)?;
+    if follow && until_unix_ms.is_some() {
+        return Err(
+            malformed("a feed that is followed has no end; leave out follow or until").into()
+        );
+    }
+    let times = Times { since_ms: since_unix_ms, until_ms: until_unix_ms.unwrap_or(u64::MAX) };
     let after = after.map(|cursor| cursor.parse()).transpose().map_err(Problem::from)?;
     let silence_max = check_can_stream(&call).and(silence_max(&call))?;
     call.audit("changes", &prefix).await?;
     let permit = call.acquire(&call.shell.limits.feeds).await?;
     let filter = Filter { prefix, share };
-    let opening = Reader::open(call.shell.clone(), &call.connection, after, filter, follow);
+    let opening =
+        Reader::open(call.shell.clone(), &call.connection, (after, times), filter, follow);
     let Some(mut reader) = call.within(LATE, opening).await? else {
         return Err(Failure::Refused(Problem::new(Code::CursorExpired, EXPIRED)));
     };

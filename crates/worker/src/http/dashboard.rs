@@ -35,6 +35,7 @@ const FILES: &[(&str, &str)] = files![
     "text.js",
     "pages/deployments.js",
     "pages/failures.js",
+    "pages/history.js",
     "pages/keys.js",
     "pages/leases.js",
     "pages/nodes.js",

@@ -16,6 +16,7 @@ mod direct;
 mod export;
 mod fast_path;
 mod hangup;
+mod history;
 mod needs;
 mod operations;
 mod prometheus;
@@ -195,10 +196,14 @@ fn router(shell: Arc<Shell>) -> Router {
         .route("/v1/keys/{*key}", get(operations::get))
         .route("/v1/ranges/{*key}", post(operations::range))
         .route("/v1/leases/{*key}", get(admin::lease))
+        .route("/v1/history/{*key}", get(history::page))
+        .route("/v1/past/{*key}", get(history::value))
         // A wildcard never matches nothing, but the empty string is a key like any other.
         .route("/v1/keys/", get(operations::get))
         .route("/v1/ranges/", post(operations::range))
         .route("/v1/leases/", get(admin::lease))
+        .route("/v1/history/", get(history::page))
+        .route("/v1/past/", get(history::value))
         .route(leaseflow_protocol::batch::PATH, get(batch::upgrade).post(operations::posted))
         .route("/v1/deployments", get(admin::deployments).post(admin::deploy))
         .route("/v1/deployments/{number}/rollback", post(admin::roll_back))

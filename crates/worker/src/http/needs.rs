@@ -49,6 +49,8 @@ pub(super) fn of<'a>(head: &Parts, path: &'a str) -> Option<Need<'a>> {
         "/v1/keys" | "/v1/export" | "/v1/changes" if only_reads => Need::ReadSome,
         "/v1/keys/" | "/v1/keys/{*key}" if only_reads => to_read("/v1/keys/"),
         "/v1/leases/" | "/v1/leases/{*key}" if only_reads => to_read("/v1/leases/"),
+        "/v1/history/" | "/v1/history/{*key}" if only_reads => to_read("/v1/history/"),
+        "/v1/past/" | "/v1/past/{*key}" if only_reads => to_read("/v1/past/"),
         "/metrics" | "/v1/status" | "/v1/overview" | "/v1/upgrade" | "/v1/deployments"
             if only_reads =>
         {

@@ -21,7 +21,7 @@ use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 use super::call::malformed;
 
 /// Each twin's path after `/v1/by-name/`. The name belongs after its first segment.
-const BY_NAME: [&str; 15] = [
+const BY_NAME: [&str; 17] = [
     "workflows",
     "watch",
     "dry-runs",
@@ -35,6 +35,8 @@ const BY_NAME: [&str; 15] = [
     "keys",
     "ranges",
     "leases",
+    "history",
+    "past",
     "tokens",
     "issuers",
 ];
@@ -62,7 +64,7 @@ pub(super) fn resolve<B>(request: &mut Request<B>) -> Result<(), Problem> {
         if twin == "outcomes/cancel" && request.method() != Method::POST {
             return Err(malformed("a cancel must be a POST; check that no proxy redirects it"));
         }
-        *request.uri_mut() = original(twin, query)?;
+        *request.uri_mut() = original(twin, query, known.unwrap_or_default())?;
     }
     if let Some(problem) = unheeded {
         request.extensions_mut().insert(Unheeded(problem));
@@ -81,6 +83,9 @@ fn known_parameters(method: &Method, call: &str) -> Option<&'static [&'static st
         "keys" | "export" | "changes" => None,
         _ if call.starts_with("deployments") && method == Method::POST => None,
         "archive" if method == Method::DELETE => Some(&["revision", "abandonStandby"]),
+        "by-name/history" => Some(&["name", "since_unix_ms", "until_unix_ms", "after", "limit"]),
+        "by-name/past" => Some(&["name", "at_unix_ms"]),
+        _ if call.starts_with("history/") || call.starts_with("past/") => None,
         _ if call.starts_with("by-name/") => Some(&["name"]),
         "restore" => Some(&["incarnation"]),
         "audit" if method == Method::GET => Some(&["since_unix_ms"]),
@@ -111,13 +116,20 @@ fn check_is_unchanged(sent: &str, received: &Uri) -> Result<(), Problem> {
     Err(malformed(format!("a proxy has changed {sent} into {received}; {advice}")))
 }
 
-fn original(twin: &str, query: &str) -> Result<Uri, Problem> {
+/// It keeps the other parameters that are `known`.
+fn original(twin: &str, query: &str, known: &[&str]) -> Result<Uri, Problem> {
     let mut names = parameters(query).filter(|(parameter, _)| parameter == b"name");
     let (Some((_, name)), None) = (names.next(), names.next()) else {
         return Err(malformed("this call takes one name, as ?name=NAME"));
     };
     let (collection, verb) = twin.split_at(twin.find('/').unwrap_or(twin.len()));
-    let path = format!("/v1/{collection}/{}{verb}", percent_encode(&name, NON_ALPHANUMERIC));
+    let mut path = format!("/v1/{collection}/{}{verb}", percent_encode(&name, NON_ALPHANUMERIC));
+    for (parameter, value) in parameters(query).filter(|(parameter, _)| parameter != b"name") {
+        if let Some(parameter) = known.iter().find(|known| known.as_bytes() == parameter) {
+            let joint = if path.contains('?') { '&' } else { '?' };
+            path += &format!("{joint}{parameter}={}", percent_encode(&value, NON_ALPHANUMERIC));
+        }
+    }
     path.parse().map_err(|_| Problem::new(Code::TooLarge, "the name is far over its limit"))
 }
 

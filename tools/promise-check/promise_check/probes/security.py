@@ -47,6 +47,8 @@ ALLOWED = {
     "PUT /v1/standby": ONLY_ADMINS,
     "POST /v1/standby/promote": ONLY_ADMINS,
     "GET /v1/changes": READERS,
+    "GET /v1/history/k": READERS,
+    "GET /v1/past/k": READERS,
     "PUT /v1/id-window": ONLY_ADMINS,
     "GET /v1/tokens": ONLY_ADMINS,
     "POST /v1/tokens": ONLY_ADMINS,

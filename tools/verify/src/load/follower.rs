@@ -2,10 +2,12 @@
 //!
 //! No id may come twice, no list may skip an append, and every bank must balance at every cut. In
 //! the end the copy must equal an export. A breach is recorded as trouble. The ids and the copy
-//! also go into the history, to be judged against what the clients were told.
+//! also go into the history, to be judged against what the clients were told. As it goes, keys'
+//! histories are [held to it](super::trails).
 
 use std::collections::HashSet;
 use std::path::Path;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::TryStreamExt;
@@ -16,6 +18,7 @@ use serde::Deserialize;
 use serde_json::{Deserializer, Value};
 use tokio::time::{sleep, timeout};
 
+use super::trails::{Step, Trails};
 use super::values::{self, Change, Values};
 use super::{Load, RETRY_PAUSE_MAX, STALL_TIMEOUT};
 use crate::copies::archive_url;
@@ -26,6 +29,10 @@ use crate::{Args, Feature};
 const KEEP_MS: u64 = 60 * 60 * 1000;
 /// A job that nobody waited for may still commit between the feed's end and the export.
 const COMPARISONS_MAX: usize = 3;
+const CUTS_PER_HISTORY: u64 = 2;
+/// While there are faults, the feed waits no longer for one.
+const HISTORY_PATIENCE: Duration = Duration::from_secs(2);
+const LAST_HISTORIES: usize = 24;
 
 /// Does nothing without `--archive`.
 pub(crate) struct Follower(Option<Reader>);
@@ -42,6 +49,7 @@ struct Reader {
     exported_us: u64,
     /// Those since then.
     ids: HashSet<String>,
+    trails: Trails,
     recorder: Recorder,
     cuts: u64,
     gaps: u64,
@@ -50,7 +58,9 @@ struct Reader {
 #[derive(Deserialize)]
 struct Line {
     cursor: String,
+    at: Option<String>,
     id: Option<String>,
+    caller: Option<String>,
     #[serde(default)]
     changes: Vec<Change>,
     resolved: Option<String>,
@@ -77,6 +87,7 @@ impl Follower {
             copy: Values::new(),
             exported_us: 0,
             ids: HashSet::new(),
+            trails: Trails::default(),
             recorder: load.caller.recorder.clone(),
             cuts: 0,
             gaps: 0,
@@ -104,6 +115,9 @@ impl Follower {
                 break;
             }
         }
+        for _ in 0..LAST_HISTORIES {
+            reader.check_a_history(true).await.context(Mirror::Feed)?;
+        }
         eprintln!("the feed has had {} cuts and {} gaps", reader.cuts, reader.gaps);
         reader.record_ids(asked_us).await;
         compared.context(Mirror::Feed)
@@ -124,6 +138,16 @@ impl Reader {
         let number = |id: &String| id.strip_prefix(&self.prefix)?.parse().ok();
         let ids = self.ids.iter().map(|id| number(id).unwrap_or(0)).collect();
         self.recorder.record(Event::Fed(Fed { ids, whole_us: self.exported_us..until_us })).await;
+    }
+
+    async fn check_a_history(&self, is_calm: bool) -> Result<()> {
+        let patience = if is_calm { STALL_TIMEOUT } else { HISTORY_PATIENCE };
+        match timeout(patience, self.trails.check_any(&self.client, &self.ids, is_calm)).await {
+            Ok(Ok(changes)) => self.recorder.count(Feature::History, changes),
+            Ok(Err(breach)) if !breach.is::<Error>() => return Err(breach),
+            _ => {}
+        }
+        Ok(())
     }
 
     async fn catch_up(&mut self) -> Result<()> {
@@ -152,15 +176,21 @@ impl Reader {
                 self.record_ids(self.exported_us).await;
                 self.exported_us = self.recorder.now_us();
                 (self.copy, self.cursor, self.ids) = (copy, Some(cursor), HashSet::new());
+                self.trails = Trails::default();
             }
             let (after, prefix) = (self.cursor.clone(), self.prefix.clone());
-            let mut feed = self.client.changes(FeedQuery { after, prefix, share: None, follow });
+            let mut feed =
+                self.client.changes(FeedQuery { after, prefix, follow, ..FeedQuery::default() });
             while let Some(lines) = feed.try_next().await? {
+                let checks = self.cuts / CUTS_PER_HISTORY;
                 for line in Deserializer::from_slice(&lines).into_iter() {
                     self.apply(line?)?;
                     if self.cursor.is_none() {
                         continue 'afresh;
                     }
+                }
+                if follow && self.cuts / CUTS_PER_HISTORY > checks && self.trails.is_recent() {
+                    self.check_a_history(false).await?;
                 }
             }
             return Ok(());
@@ -172,8 +202,10 @@ impl Reader {
         Ok((values::read(chunks).await?, cursor))
     }
 
-    fn apply(&mut self, Line { cursor, id, changes, resolved, gap }: Line) -> Result<()> {
-        self.cursor = gap.is_none().then_some(cursor);
+    fn apply(&mut self, line: Line) -> Result<()> {
+        let Line { cursor, at, id, caller, changes, resolved, gap } = line;
+        let heading = [Some(cursor.clone()), at, id.clone(), caller];
+        self.cursor = gap.is_none().then(|| cursor.clone());
         self.gaps += u64::from(gap.is_some());
         self.recorder.count(Feature::Feed, u64::from(!changes.is_empty()));
         if let Some(id) = id.and_then(|id| self.ids.replace(id)) {
@@ -183,13 +215,18 @@ impl Reader {
             let name = (key, sort_key.to_string());
             let old = self.copy.remove(&name).unwrap_or_default();
             let sum = add.map(|add| (old.as_i64().unwrap_or(0) + add).into());
-            if let Some(new) = value.or(sum) {
+            let (heading, sort_key, after) = (heading.clone(), name.1.clone(), value.or(sum));
+            let step = Step { heading, sort_key, before: old.clone(), after: after.clone().into() };
+            self.trails.handle_change(&name.0, step);
+            if let Some(new) = after {
                 ensure!(may_follow(&old, &new), "in the feed {name:?} goes from {old} to {new}");
                 self.copy.insert(name, new);
             }
         }
         let Some(time) = resolved else { return Ok(()) };
         self.cuts += 1;
+        let date = humantime::parse_rfc3339(&time)?.duration_since(UNIX_EPOCH)?;
+        self.trails.handle_cut(&cursor, date.as_millis() as u64);
         for bank in 0..BANK_COUNT {
             let [first, end] =
                 ['/', '0'].map(|next| (format!("{}bank/{bank}{next}", self.prefix), String::new()));

@@ -12,6 +12,7 @@ mod guests;
 mod posts;
 mod readout;
 mod rotation;
+mod trails;
 pub(crate) mod values;
 mod visitors;
 mod watchers;

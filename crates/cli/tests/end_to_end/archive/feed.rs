@@ -96,7 +96,9 @@ async fn the_feed_has_imports_counters_and_entries_and_can_be_narrowed_or_shared
         assert_eq!(replica, Replica::exported(api, &[]).await);
     }
     let mut fees: Vec<Value> = transactions(&feeds[1]).into_iter().take(2).cloned().collect();
-    fees.iter_mut().for_each(|line| drop(line.as_object_mut().unwrap().remove("cursor")));
+    for line in fees.iter_mut().map(|line| line.as_object_mut().unwrap()) {
+        assert!(line.remove("cursor").is_some() && line.remove("at").is_some());
+    }
     let ride = json!({"workflow": "mix", "id": "r-0", "deployment": 2, "changes": [{"key": "fees", "add": 2}]});
     assert_eq!(fees, [json!({"changes": [{"key": "fees", "value": 10}]}), ride]);
 

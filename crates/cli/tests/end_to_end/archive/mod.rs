@@ -4,6 +4,7 @@ mod audits;
 mod copies;
 mod ends;
 mod feed;
+mod history;
 mod lab;
 mod long_scans;
 mod parts;

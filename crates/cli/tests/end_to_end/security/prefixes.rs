@@ -5,11 +5,24 @@ use reqwest::Method;
 use serde_json::json;
 
 use super::Secured;
-use crate::harness::Api;
+use crate::harness::{Api, SDK_WORKFLOWS};
 
 /// Each is next to the prefix, in order or in spelling.
 const OUTSIDE: [&str; 7] =
     ["wallet", "wallet9", "wallet;", "wallet;1", "Wallet:1", "promo:1", "xwallet:1"];
+/// Each takes a key or a prefix at its end.
+const READS: [&str; 10] = [
+    "keys/",
+    "leases/",
+    "by-name/keys?name=",
+    "keys?prefix=",
+    "export?prefix=",
+    "changes?prefix=",
+    "history/",
+    "by-name/history?name=",
+    "past/",
+    "by-name/past?at_unix_ms=1&name=",
+];
 const SECRET: &str = "hush-4711";
 
 async fn text_of(api: &Api, method: Method, path: &str) -> (u16, String) {
@@ -71,6 +84,8 @@ async fn a_prefix_shows_its_own_keys_by_every_way_and_no_other_key_by_any() {
         ("/v1/export?prefix=wallet:&cursor=true", "wallet:3"),
         ("/v1/export?prefix=wallet:&share=1/1", "wallet:2"),
         ("/v1/changes?prefix=wallet:", "wallet:2"),
+        ("/v1/history/wallet:2", "increment"),
+        ("/v1/by-name/history?name=wallet:lines", "sortKey"),
         ("/v1/changes?prefix=wallet:&share=1/1", "wallet:lines"),
     ] {
         let (status, text) = text_of(&support, Method::GET, path).await;
@@ -91,16 +106,8 @@ async fn a_prefix_shows_its_own_keys_by_every_way_and_no_other_key_by_any() {
     let client = test.client(&token).await.unwrap();
     assert_eq!(client.get("wallet:1").await.unwrap(), Some("5".into()));
     for key in OUTSIDE.into_iter().chain([""]) {
-        let reads = [
-            "keys/",
-            "leases/",
-            "by-name/keys?name=",
-            "keys?prefix=",
-            "export?prefix=",
-            "changes?prefix=",
-        ];
         let calls =
-            reads.map(|it| (Method::GET, it)).into_iter().chain([(Method::POST, "ranges/")]);
+            READS.map(|it| (Method::GET, it)).into_iter().chain([(Method::POST, "ranges/")]);
         for (method, call) in calls {
             let reply = support.call(method, &format!("/v1/{call}{key}")).await;
             assert!(reply.message(403, "refused", "forbidden").contains("the scope read"));
@@ -137,4 +144,27 @@ async fn a_prefix_shows_no_outcome_or_failure_even_beside_other_scopes() {
         async |api: &Api| text_of(api, Method::GET, "/v1/overview").await.1.contains(SECRET);
     crate::harness::eventually("the failure", async || is_shown(&admin).await.then_some(())).await;
     assert!(!is_shown(&support).await);
+}
+
+#[tokio::test]
+async fn the_feed_and_a_history_name_a_caller_whose_token_is_gone_and_reading_them_is_audited() {
+    let test = filled().await;
+    test.operate(&["deploy", SDK_WORKFLOWS, "--allow-removing"]).succeeds();
+    test.operate(&["audit", "start"]).succeeds();
+    let checkout = test.api("worker-0", Some(&test.token("checkout", "run")));
+    checkout.run_as("paid", "increment", r#"{"keys": ["wallet:9", "promo:9"]}"#).await.result();
+    checkout.run_as("short", "regret", r#"[["get", "wallet:9"], ["get", "promo:9"]]"#).await;
+    let token = test.token("support", "read:wallet:");
+    // A token that comes and goes between two cuts has no name in the archive.
+    test.operate(&["changes", "--prefix=none"]).succeeds();
+    test.operate(&["tokens", "revoke", "checkout"]).succeeds();
+    let support = test.api("worker-1", Some(&token));
+    let (_, history) = text_of(&support, Method::GET, "/v1/history/wallet:9").await;
+    assert!(is_within(&history), "{history}");
+    assert_eq!(history.matches(r#""caller":"checkout""#).count(), 2, "{history}");
+    let (_, feed) = text_of(&support, Method::GET, "/v1/changes?prefix=wallet:9").await;
+    assert_eq!(feed.matches(r#""caller":"checkout""#).count(), 1, "{feed}");
+    test.command(&["--token", &token], &["get", "wallet:9", "--at=0s"]).succeeds();
+    let log = test.operate(&["audit", "--caller=support"]).succeeds();
+    assert!(log.contains("history") && log.contains("get-at") && log.contains("wallet:9"), "{log}");
 }

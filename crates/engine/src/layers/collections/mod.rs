@@ -24,6 +24,7 @@
 //! | `walk` | Every leaf, for an export |
 
 mod buffer;
+mod descent;
 mod page;
 mod search;
 #[cfg(test)]
@@ -33,6 +34,7 @@ mod update;
 mod walk;
 
 pub(crate) use self::buffer::Collections;
+pub use self::descent::Descent;
 pub(crate) use self::page::is_sound_page;
 pub use self::page::{collection_of_page, entries_in};
 pub use self::walk::Walk;

@@ -61,6 +61,9 @@ final class Call {
     long neededMs = cluster.neededMs.getOrDefault(request.verb(), 0L);
     if (request.verb() == Verb.WATCH) {
       patienceMs = deadlineMs - Time.nowMs();
+    } else if (request.verb() == Verb.HISTORY) {
+      // It waits for the archive's next cuts.
+      patienceMs = (deadlineMs - Time.nowMs()) / 4 * 3;
     } else if (neededMs > patienceMs) {
       // Some time is kept for another worker.
       patienceMs = Math.min(neededMs, (deadlineMs - Time.nowMs()) / 4 * 3);

@@ -266,6 +266,36 @@ public final class Client implements AutoCloseable {
     return aside(() -> changes(feed, handler));
   }
 
+  /** Hands over each line of one key's history, oldest first. The timeout is for each page. */
+  public <E extends Exception> void history(History history, Handler<History.Line, E> handler)
+      throws E, InterruptedException {
+    String after = null;
+    do {
+      String query =
+          Text.query(
+              "name",
+              history.key(),
+              "since_unix_ms",
+              FeedReader.unixMs(history.since()),
+              "until_unix_ms",
+              FeedReader.unixMs(history.until()),
+              "after",
+              after,
+              "limit",
+              PAGE_KEYS);
+      JsonNode page = cluster.await(Request.of(Verb.HISTORY, query), cluster.timeoutMs).body;
+      for (JsonNode line : page.get("lines")) {
+        handler.handle(History.Line.of(line, cluster.codec));
+      }
+      after = page.path("next").textValue();
+    } while (after != null);
+  }
+
+  /** The twin of {@link #history}, on a thread of its own. */
+  public CompletableFuture<Void> historyAsync(History history, Handler<History.Line, ?> handler) {
+    return aside(() -> history(history, handler));
+  }
+
   /** Closes the client's connections. A call that was in flight may end as unknown. */
   @Override
   public void close() {

@@ -169,6 +169,7 @@ final class Exchange {
       return switch (verb) {
         case GET -> parsed.body.has("value");
         case LIST -> parsed.body.path("keys").isArray();
+        case HISTORY -> parsed.body.path("lines").isArray();
         case RECEIVE -> parsed.body.path("events").isArray();
         case WATCH -> parsed.body.path("digest").isTextual();
         case EXCHANGE -> parsed.body.path("token").isTextual();

@@ -11,29 +11,42 @@ import java.util.List;
  * @param prefix keeps only the changes to keys that begin with it
  * @param share such as "2/8", keeps only those to one part of the keys; or null
  * @param follow whether to go on for ever, through any outage
+ * @param since the earliest time of a line, or null
+ * @param until the latest, or null. A feed that follows has none.
  */
-public record Feed(String after, String prefix, String share, boolean follow) {
+public record Feed(
+    String after, String prefix, String share, boolean follow, Instant since, Instant until) {
   /** All that is kept, up to the present. */
-  public static final Feed ALL = new Feed(null, "", null, false);
+  public static final Feed ALL = new Feed(null, "", null, false, null, null);
 
   /** The same, from just after this cursor. */
   public Feed withAfter(String after) {
-    return new Feed(after, prefix, share, follow);
+    return new Feed(after, prefix, share, follow, since, until);
   }
 
   /** The same, for these keys. */
   public Feed withPrefix(String prefix) {
-    return new Feed(after, prefix, share, follow);
+    return new Feed(after, prefix, share, follow, since, until);
   }
 
   /** The same, for this share. */
   public Feed withShare(String share) {
-    return new Feed(after, prefix, share, follow);
+    return new Feed(after, prefix, share, follow, since, until);
+  }
+
+  /** The same, from this time. */
+  public Feed withSince(Instant since) {
+    return new Feed(after, prefix, share, follow, since, until);
+  }
+
+  /** The same, up to this time. */
+  public Feed withUntil(Instant until) {
+    return new Feed(after, prefix, share, follow, since, until);
   }
 
   /** The same, for ever. */
   public Feed following() {
-    return new Feed(after, prefix, share, true);
+    return new Feed(after, prefix, share, true, since, until);
   }
 
   /**
@@ -41,6 +54,8 @@ public record Feed(String after, String prefix, String share, boolean follow) {
    *
    * @param resolved set if the lines before this one are a consistent state, as of that time
    * @param workflow null for an import
+   * @param at the time of a transaction's cut
+   * @param caller the name of its token, in a secured cluster
    */
   public record Line(
       String cursor,
@@ -48,7 +63,9 @@ public record Feed(String after, String prefix, String share, boolean follow) {
       String workflow,
       String id,
       Long deployment,
-      List<Change> changes) {}
+      List<Change> changes,
+      Instant at,
+      String caller) {}
 
   /**
    * A put, a delete or a counter's change. What it lacks is null.

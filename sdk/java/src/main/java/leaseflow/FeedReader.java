@@ -44,7 +44,9 @@ final class FeedReader {
                 node.path("workflow").textValue(),
                 node.path("id").textValue(),
                 deployment,
-                changes));
+                changes,
+                time(node.get("at")),
+                node.path("caller").textValue()));
       }
     } finally {
       hangUp();
@@ -80,7 +82,11 @@ final class FeedReader {
               "after",
               after,
               "share",
-              feed.share());
+              feed.share(),
+              "since_unix_ms",
+              unixMs(feed.since()),
+              "until_unix_ms",
+              unixMs(feed.until()));
       stream = cluster.await(Request.of(Verb.CHANGES, query), cluster.timeoutMs).stream;
     }
     try {
@@ -116,7 +122,11 @@ final class FeedReader {
         node.has("add") ? node.get("add").bigIntegerValue() : null);
   }
 
-  private static Instant time(JsonNode node) {
+  static Long unixMs(Instant time) {
+    return time == null ? null : time.toEpochMilli();
+  }
+
+  static Instant time(JsonNode node) {
     return node == null ? null : Instant.parse(node.asText());
   }
 }

@@ -15,6 +15,7 @@ enum Verb {
   LEASE("POST", "topics", "/lease"),
   RELEASE("POST", "topics", "/release"),
   CHANGES("GET", "changes", null),
+  HISTORY("GET", "by-name/history", null),
   EXCHANGE("POST", "tokens/exchange", null),
   GREET("GET", "", null);
 

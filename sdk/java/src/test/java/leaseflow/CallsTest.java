@@ -189,6 +189,33 @@ class CallsTest {
   }
 
   @Test
+  void aHistoryHasEachChangeAndAbort() throws Exception {
+    Client client = connect(true);
+    TestCluster.increment(client, "told/é", Id.of("told-0"));
+    TestCluster.increment(client, "told/é", Id.of("told-1"));
+    assertThrows(
+        AbortedException.class,
+        () -> client.run("regret", List.of(List.of("get", "told/é")), Object.class));
+    List<History.Line> lines = new ArrayList<>();
+    client.history(History.of("told/é"), lines::add);
+    assertEquals(3, lines.size());
+    History.Transition second = lines.get(1).changes().get(0);
+    assertEquals(
+        "told-1 1 2 regretted",
+        "%s %s %s %s"
+            .formatted(
+                lines.get(1).id(),
+                second.before().value(),
+                second.after().value(),
+                lines.get(2).aborted()));
+    var at = lines.get(1).at();
+    List<String> fed = new ArrayList<>();
+    client.changes(
+        Feed.ALL.withSince(at).withUntil(at), line -> fed.add(line.cursor() + line.at()));
+    assertTrue(fed.contains(lines.get(1).cursor() + at));
+  }
+
+  @Test
   void aFeedThatBreaksOffGivesEachLineOnce() throws Exception {
     Client client = connect(true);
     for (int count = 0; count < 5; count++) {

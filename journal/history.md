@@ -1,0 +1,46 @@
+# A key's history
+
+**The problem.** Support could not ask what had happened to one wallet. The feed had it, but finding one key meant reading every transaction: 16 s for 1.9 million.
+The feed's lines had no time and no caller, and an abort left nothing under its keys.
+
+## A transaction's time
+
+| Option | Result |
+|---|---|
+| Store each run's `tx.now` | Not built. It is a worker's clock, and may be a whole timeout before the commit. Lines would not be in its order, and no state belongs to such a time. |
+| **The date of its cut** | Chosen. It is only good to half a second. But it costs no byte, old archives have it, and `get --at` with a line's time gives what `restore --to` would. |
+
+## Callers and aborts
+
+A transaction's layout is fixed. A new kind of edit would make an earlier `restore` call the segment damaged. So each is a *note*: a put to a key of the ids' space, among the changes that only the feed reads.
+
+The note has eight bytes of the token's hash, and a reader finds the name in the archive's own lists of tokens. The worker that runs a forwarded request may not have heard of a new token yet,
+so writing the name there would have lost it for each token's first second. This way loses it only for a token that comes and goes between two cuts.
+
+A wrong guess: that an abort could be listed under the keys that it put. The runtime hands puts to the engine only when a run commits, so an abort has just the keys that it read.
+
+## The index
+
+| Option | Result |
+|---|---|
+| Each worker notes its keys as it packs a segment | Not built. The hashes are at hand there, so it is the cheapest. But that thread is in the tail of settles, a day at 300 workers is 50,000 objects to look in, and a worker that dies leaves a hole that something else must fill anyway. |
+| A filter beside each segment | Not built. It doubles the requests, and a reader still makes one for each. |
+| **Read the log back, and write one object for some cuts of all workers** | Chosen. It touches no writer, and works for any old archive. |
+
+A span's name says which cuts it has, and a reader searches the segments of any cut for which it has no whole span. So who makes spans, and when, cannot bear on an answer.
+Cuts are dealt out in slices by rendezvous hashing, with nothing agreed between workers. A cut that has lost a segment is left out of every span, so its readers find the loss.
+
+The indexer reads transactions' bytes by hand, on a thread in Linux's idle class. A span has 31 bits of each key's hash and its block's number, in buckets that are fetched and checked one by one.
+
+There is one level. A history reads a little of each span, so a day at 400,000 a second would be 50,000 of them. Merging spans is the next step, and is not built.
+
+## The value before
+
+Storing it would have doubled the log. The first line's is looked up as a restore would find it: the key's last write, backwards through the index, and else the base.
+A split value needs its escrows too, and an entry the pages from its root down. Later lines follow from the changes.
+
+Indexing a base as the log is would have had one worker read every key again each day. But a store scans in the order of names, or of slots and then names.
+So the scan notes each page's least and greatest key in both orders, and a lookup reads one page.
+
+## Measurements
+
