@@ -37,6 +37,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [Restoring through workers](restoring-through-workers.md)
 - [Checking the archive](archive-audits.md), and giving it one writer
 - [A key's history](history.md), from an index that is only a shortcut
+- [A mirror in PostgreSQL](mirror.md), in place of the warehouse recipe
 - [Half of a transaction](half-transactions.md): keeping the layers right after the store goes back
 - [A standby](standby.md): a restore that keeps following
 - [Forgetting ids](id-window.md), with no trust in clocks

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
-import { readFile, rm, symlink, writeFile } from "node:fs/promises";
+import { readFile, symlink, writeFile } from "node:fs/promises";
 import { dirname, join } from "node:path";
 import { describe, it } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -84,27 +84,7 @@ async function prepare(t) {
 const UNDO = { GOOD: "1", BAD: "2" };
 const FAR_MS = Date.parse("2100-01-01");
 
-/** The rows of a warehouse, spelled as an export spells them. Parsing would round their numbers. @param {string} text */
-function asExport(text) {
-  const rows = text.matchAll(/\["\[\\"(.*?)\\",(null|\[.*?\])\]",\{(.*?)\}\](?=,\["\[|\]\}\n$)/gs);
-  return Array.from(rows, ([, key, sortKey, row]) => {
-    const entry = sortKey === "null" ? "" : `"sortKey":${JSON.parse(`"${sortKey}"`)},`;
-    return `{"key":"${key}",${entry}${row}}`;
-  }).sort();
-}
-
-/** @param {Awaited<ReturnType<typeof prepare>>} recipe */
-async function checkWarehouse({ old, follow, read }) {
-  await follow();
-  const exported = (await old.operate("export")).split("\n").filter(Boolean).sort();
-  assert.deepEqual(asExport(await read("warehouse.json")), exported);
-}
-
 describe("the archive's recipes", { concurrency: true, timeout: 3 * PATIENCE_MS }, () => {
-  it("prints rows.mjs the same each time", () => {
-    assert.equal(new Set(page.match(/^```js rows\.mjs\n[^]*?^```$/gm)).size, 1);
-  });
-
   it("Undo a bad deploy: every kind of key, after an earlier gap", async (t) => {
     const { old, follow, lines, commit, load, archiveThrough, makeGap } = await prepare(t);
     await makeGap(() => load('{"key":"total","value":12345678901234567891.00}'));
@@ -206,53 +186,6 @@ describe("the archive's recipes", { concurrency: true, timeout: 3 * PATIENCE_MS 
     await archiveThrough();
     await commit(["put", "ann", -2]);
     await fails({ BAD }, /Error: the archive has a gap/);
-  });
-
-  it("Feed a warehouse: every kind of key, by the export and by the feed", async (t) => {
-    const recipe = await prepare(t);
-    const { follow, commit, load, archiveThrough } = recipe;
-    for (const way of ["exported", "fed"]) {
-      await load(
-        `{"key":"${way}:huge","value":12345678901234567891.00}`,
-        `{"key":"${way}:hundred","value":1e2}`,
-        `{"key":"${way}:rate","value":{"of":[0.10,"1.0\\"\u2028"]}}`,
-      );
-      await commit(
-        ["add", `${way}:fees`, Number.MAX_SAFE_INTEGER],
-        ["put", `${way}:gone`, 1],
-        ["put", `${way}:brief`, 1, { ttlMs: 2000 }],
-        ["put", `${way}:hold`, 1, { expiresAtMs: FAR_MS }],
-        ["put", `${way}:freed`, 1, { expiresAtMs: FAR_MS }],
-        ["sorted.put", `${way}:book`, [1, "a"], 1],
-        ["sorted.put", `${way}:book`, [2.5], 2],
-      );
-      await follow();
-      for (const key of ["huge", "hundred", "fees", "fees", "fees", "fees", "hold"]) {
-        await commit(["add", `${way}:${key}`, 1]);
-      }
-      await commit(
-        ["take", `${way}:hundred`, 7],
-        ["delete", `${way}:gone`],
-        ["expire", `${way}:freed`, null],
-        ["sorted.delete", `${way}:book`, [2.5]],
-      );
-    }
-    await archiveThrough(Date.now() + 2000);
-    await checkWarehouse(recipe);
-    await commit(["add", "fed:brief", 3], ["add", "fed:huge", 1]);
-    await checkWarehouse(recipe);
-  });
-
-  it("Feed a warehouse: it fails at a gap or a failed export, and can begin again", async (t) => {
-    const recipe = await prepare(t);
-    const { old, follow, read, commit, makeGap } = recipe;
-    await checkWarehouse(recipe);
-    await makeGap(() => commit(["put", "ann", 70]));
-    await assert.rejects(follow(), /the feed has a gap/);
-    await rm(join(old.dir, "warehouse.json"));
-    await makeGap(() => assert.rejects(follow(), /leaseflow export failed/));
-    await assert.rejects(read("warehouse.json"), { code: "ENOENT" });
-    await checkWarehouse(recipe);
   });
 
   it("One cluster for each region", async (t) => {

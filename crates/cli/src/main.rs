@@ -34,7 +34,9 @@ use crate::admin::{
     archive, audit, deploy, failures, id_window, issuers, login, standby, status, stores, tokens,
     topics, upgrade,
 };
-use crate::data::{backup, changes, dead_letters, each, history, import, read, restore, run};
+use crate::data::{
+    backup, changes, dead_letters, each, history, import, mirror, read, restore, run,
+};
 use crate::nodes::{certs, cluster, store, worker};
 
 /// Short TypeScript workflows over shared keys, each one strictly serializable transaction.
@@ -92,6 +94,8 @@ enum Command {
     Standby(standby::Command),
     /// Print every committed transaction's changes, from the archive.
     Changes(changes::Args),
+    /// Keep a copy of some keys, and of their changes, in PostgreSQL.
+    Mirror(mirror::Args),
     /// Show or set how long ids are kept.
     IdWindow(id_window::Args),
     /// Add, remove and replace store nodes while the cluster serves.
@@ -241,6 +245,7 @@ fn run(command: Command) -> Result<ExitCode> {
             Command::Archive(command) => archive::run(command).await?,
             Command::Standby(command) => standby::run(command).await?,
             Command::Changes(args) => changes::run(args).await?,
+            Command::Mirror(args) => mirror::run(args).await?,
             Command::IdWindow(args) => id_window::run(args).await?,
             Command::Bench(args) => leaseflow_bench::run(*args).await?,
             Command::Verify(args) => leaseflow_verify::run(args).await?,

@@ -88,6 +88,15 @@ async fn a_standby_a_restore_and_the_feed_agree_with_the_history_across_a_reboot
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn histories_and_a_mirror_stay_right_across_faults() {
+    let flags = "--archive --mirror";
+    let (report, _evidence) = promises_hold_across("kill-worker", flags).await;
+    for feature in [Feature::History, Feature::Mirror] {
+        assert!(report.usage.count(feature) > 0, "no {feature}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_killed_worker() {
     others_take_over_in("kill-worker", "--reboots never").await;
 }

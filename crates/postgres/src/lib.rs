@@ -30,6 +30,7 @@ mod store;
 
 pub use config::Config;
 pub use connection::parameters::defaults_from_environment;
+pub use connection::plain::PlainConnection;
 pub use error::Error;
 pub use standbys::durability::Durability;
 pub use standbys::roster::Rosters;

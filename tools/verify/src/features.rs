@@ -41,6 +41,8 @@ pub enum Feature {
     Feed,
     /// Changes compared in keys' histories.
     History,
+    /// Values compared in a mirror in PostgreSQL.
+    Mirror,
     /// Values compared in a restore of the archive.
     Archive,
     /// Faults of the standby.
@@ -61,6 +63,7 @@ impl fmt::Display for Feature {
             Self::Generations => "rows in generations",
             Self::Feed => "commits read from the feed",
             Self::History => "changes in keys' histories",
+            Self::Mirror => "values in the mirror",
             Self::Archive => "values restored from the archive",
             Self::StandbyFaults => "faults of the standby",
             Self::Standby => "values in the promoted standby",

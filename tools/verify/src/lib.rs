@@ -85,6 +85,10 @@ pub struct Args {
     /// --seconds or --faults is given]
     #[arg(long, conflicts_with = "url")]
     archive: bool,
+    /// Also check a mirror in PostgreSQL, which is killed again and again [default: on, if the archive
+    /// is by default and PostgreSQL is installed]
+    #[arg(long, requires = "archive")]
+    mirror: bool,
     /// Added to each worker's command, such as "--lease-timeout-ms 200 --cache-mib 1"
     #[arg(long, value_delimiter = ' ', allow_hyphen_values = true, value_name = "FLAGS")]
     worker_flags: Vec<String>,
@@ -134,13 +138,22 @@ impl Args {
         self.archive || self.is_full()
     }
 
+    fn mirrors(&self) -> bool {
+        self.mirror || self.is_full() && leaseflow_cluster::postgres::find_program("initdb").is_ok()
+    }
+
     /// A shorter or lighter run may miss a feature by chance, and workers' flags may turn one off.
     fn demanded_features(&self) -> Vec<Feature> {
         if !self.is_full() || self.rate < DEFAULT_RATE || !self.worker_flags.is_empty() {
             return Vec::new();
         }
         let all = Feature::value_variants().iter().copied();
-        all.filter(|feature| *feature != Feature::Generations || self.postgres.is_none()).collect()
+        let can_be_used = |feature: &Feature| match feature {
+            Feature::Generations => self.postgres.is_none(),
+            Feature::Mirror => self.mirrors(),
+            _ => true,
+        };
+        all.filter(can_be_used).collect()
     }
 
     fn upgrades(&self) -> bool {

@@ -167,7 +167,7 @@ async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Resu
     let watching = watchers.start(recorder);
     let guests = Guests::new(&urls, own.as_ref(), recorder).await?;
     let visitors = Visitors::new(&urls, own.as_ref(), recorder).await?;
-    let mut follower = Follower::new(args, &urls, credentials, dir, load).await?;
+    let mut follower = Follower::new(args, &urls, credentials, [&binary, dir], load).await?;
     let mut copies = Copies::start(args, testbed.as_ref(), dir, recorder, seed).await?;
 
     let [mut mix, mut sorted] = [Mix::new, Mix::sorted].map(|mix| mix(seed, urls.len()));

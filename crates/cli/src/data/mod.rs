@@ -7,6 +7,7 @@ pub(crate) mod dead_letters;
 pub(crate) mod each;
 pub(crate) mod history;
 pub(crate) mod import;
+pub(crate) mod mirror;
 pub(crate) mod read;
 pub(crate) mod restore;
 pub(crate) mod run;

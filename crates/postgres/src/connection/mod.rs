@@ -4,5 +4,6 @@ pub(crate) mod certificate;
 pub(crate) mod drill;
 pub(crate) mod login;
 pub(crate) mod parameters;
+pub(crate) mod plain;
 pub(crate) mod tls;
 pub(crate) mod transfer;

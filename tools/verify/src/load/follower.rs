@@ -20,6 +20,7 @@ use tokio::time::{sleep, timeout};
 
 use super::trails::{Step, Trails};
 use super::values::{self, Change, Values};
+use super::warehouse::Warehouse;
 use super::{Load, RETRY_PAUSE_MAX, STALL_TIMEOUT};
 use crate::copies::archive_url;
 use crate::history::{Event, Fed, Mirror, Recorder};
@@ -34,8 +35,8 @@ const CUTS_PER_HISTORY: u64 = 2;
 const HISTORY_PATIENCE: Duration = Duration::from_secs(2);
 const LAST_HISTORIES: usize = 24;
 
-/// Does nothing without `--archive`.
-pub(crate) struct Follower(Option<Reader>);
+/// Does nothing without `--archive`. A mirror follows beside it.
+pub(crate) struct Follower(Option<Reader>, Warehouse);
 
 struct Reader {
     client: Client,
@@ -72,11 +73,11 @@ impl Follower {
         args: &Args,
         urls: &[String],
         credentials: &Credentials,
-        dir: &Path,
+        [program, dir]: [&Path; 2],
         load: &Load,
     ) -> Result<Self> {
         if !args.archives() {
-            return Ok(Self(None));
+            return Ok(Self(None, Warehouse::default()));
         }
         let url = archive_url(dir)?;
         let mut reader = Reader {
@@ -93,13 +94,15 @@ impl Follower {
             gaps: 0,
         };
         reader.catch_up().await?;
-        Ok(Self(Some(reader)))
+        let warehouse = Warehouse::new(args, (urls, credentials), [program, dir], load).await?;
+        Ok(Self(Some(reader), warehouse))
     }
 
     /// Follows for as long as it is polled.
     pub(crate) async fn follow(&mut self, recorder: &Recorder) -> ! {
         if let Some(reader) = &mut self.0 {
-            recorder.note(reader.insist(true).await).await;
+            let reading = async { recorder.note(reader.insist(true).await).await };
+            tokio::join!(reading, self.1.follow(recorder));
         }
         std::future::pending().await
     }
@@ -120,7 +123,8 @@ impl Follower {
         }
         eprintln!("the feed has had {} cuts and {} gaps", reader.cuts, reader.gaps);
         reader.record_ids(asked_us).await;
-        compared.context(Mirror::Feed)
+        compared.context(Mirror::Feed)?;
+        self.1.compare(&reader.recorder).await
     }
 
     /// Puts the copy in the history.
@@ -227,14 +231,19 @@ impl Reader {
         self.cuts += 1;
         let date = humantime::parse_rfc3339(&time)?.duration_since(UNIX_EPOCH)?;
         self.trails.handle_cut(&cursor, date.as_millis() as u64);
-        for bank in 0..BANK_COUNT {
-            let [first, end] =
-                ['/', '0'].map(|next| (format!("{}bank/{bank}{next}", self.prefix), String::new()));
-            let cents: i64 = self.copy.range(first..end).filter_map(|(_, it)| it.as_i64()).sum();
-            ensure!(cents == BANK_CENTS, "by the feed bank {bank} had {cents} cents at {time}");
-        }
-        Ok(())
+        ensure_banks_balance(&self.copy, &self.prefix)
+            .with_context(|| format!("by the feed at {time}"))
     }
+}
+
+pub(super) fn ensure_banks_balance(values: &Values, prefix: &str) -> Result<()> {
+    for bank in 0..BANK_COUNT {
+        let [first, end] =
+            ['/', '0'].map(|next| (format!("{prefix}bank/{bank}{next}"), String::new()));
+        let cents: i64 = values.range(first..end).filter_map(|(_, it)| it.as_i64()).sum();
+        ensure!(cents == BANK_CENTS, "bank {bank} had {cents} cents");
+    }
+    Ok(())
 }
 
 /// Whether one job's appends make `new` of `old`, if they are lists, or one put, if they count those.

@@ -15,6 +15,7 @@ mod rotation;
 mod trails;
 pub(crate) mod values;
 mod visitors;
+mod warehouse;
 mod watchers;
 
 use std::sync::Arc;

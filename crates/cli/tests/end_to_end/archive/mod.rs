@@ -7,6 +7,7 @@ mod feed;
 mod history;
 mod lab;
 mod long_scans;
+mod mirror;
 mod parts;
 mod releases;
 mod reloads;
