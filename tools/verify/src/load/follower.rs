@@ -51,6 +51,11 @@ struct Reader {
     /// Those since then.
     ids: HashSet<String>,
     trails: Trails,
+    /// That of the lines since the last cut.
+    date: Option<String>,
+    caller: Option<String>,
+    /// Whether every line must have one.
+    has_callers: bool,
     recorder: Recorder,
     cuts: u64,
     gaps: u64,
@@ -89,6 +94,9 @@ impl Follower {
             exported_us: 0,
             ids: HashSet::new(),
             trails: Trails::default(),
+            date: None,
+            caller: None,
+            has_callers: args.tls && !args.upgrades(),
             recorder: load.caller.recorder.clone(),
             cuts: 0,
             gaps: 0,
@@ -180,7 +188,7 @@ impl Reader {
                 self.record_ids(self.exported_us).await;
                 self.exported_us = self.recorder.now_us();
                 (self.copy, self.cursor, self.ids) = (copy, Some(cursor), HashSet::new());
-                self.trails = Trails::default();
+                (self.trails, self.date) = (Trails::default(), None);
             }
             let (after, prefix) = (self.cursor.clone(), self.prefix.clone());
             let mut feed =
@@ -206,8 +214,25 @@ impl Reader {
         Ok((values::read(chunks).await?, cursor))
     }
 
+    /// A cut's lines all have its date, and only one token changes the load's keys.
+    fn check_origin(&mut self, at: Option<&str>, caller: Option<&str>) -> Result<()> {
+        if let Some(at) = at {
+            let date = self.date.get_or_insert_with(|| at.to_owned());
+            ensure!(date == at, "one cut of the feed has lines at {date} and at {at}");
+        }
+        ensure!(caller.is_some() || !self.has_callers, "a line of the feed has no caller");
+        if let Some(caller) = caller {
+            let first = self.caller.get_or_insert_with(|| caller.to_owned());
+            ensure!(first == caller, "the feed names both {first} and {caller} as the caller");
+        }
+        Ok(())
+    }
+
     fn apply(&mut self, line: Line) -> Result<()> {
         let Line { cursor, at, id, caller, changes, resolved, gap } = line;
+        if !changes.is_empty() {
+            self.check_origin(at.as_deref(), caller.as_deref())?;
+        }
         let heading = [Some(cursor.clone()), at, id.clone(), caller];
         self.cursor = gap.is_none().then(|| cursor.clone());
         self.gaps += u64::from(gap.is_some());
@@ -229,6 +254,8 @@ impl Reader {
         }
         let Some(time) = resolved else { return Ok(()) };
         self.cuts += 1;
+        let date = self.date.take().filter(|date| *date != time);
+        ensure!(date.is_none(), "the feed's cut at {time} has lines at {date:?}");
         let date = humantime::parse_rfc3339(&time)?.duration_since(UNIX_EPOCH)?;
         self.trails.handle_cut(&cursor, date.as_millis() as u64);
         ensure_banks_balance(&self.copy, &self.prefix)
