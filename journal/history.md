@@ -44,3 +44,26 @@ So the scan notes each page's least and greatest key in both orders, and a looku
 
 ## Measurements
 
+On an idle 32-core machine, with the archive in memory. [A made-up day](../crates/archive/examples/busy_day.rs) had two workers' segments in each of 180,000 cuts, and an empty base.
+
+| Payments | Indexing them in one process | One wallet's day, five wallets | `get --at`, three | 100 lines of a hot key |
+|---|---|---|---|---|
+| 10 million | 42 s | 138 to 197 ms | 43 to 51 ms | 70 ms |
+| 100 million | 58 s | 110 to 146 ms | 34 to 35 ms | 86 ms |
+
+Both days have 720 spans, so they cost the same. The smaller was timed while the larger was being made. S3 has not been timed: there each span is two requests or three, 32 at once.
+
+### Indexing is not free
+
+At first every cut was indexed, on the guess that a thread in the idle class could not show. `bench steady --tls --archive --rate 200000`, 14 s each, alternately:
+
+| | Before | With every cut indexed |
+|---|---|---|
+| The archive's threads, µs a settle | 4.6, 3.5, 3.5 | 4.7, 4.6 |
+| The engine's thread, which writes the notes | 20.6, 20.0, 19.7 | 20.0, 20.1 |
+| Workers in all | 45.0, 43.1, 42.7 | 44.4, 44.5, 42.3 |
+| p99 in ms | 56.6, 19.7, 19.2 | 23.0, 22.9 |
+
+The host was slow in the first run, and the last run's other figures were not kept. So indexing takes 1.1 µs, and seems to add 3 ms to p99 on a machine that is nearly full.
+A cluster that reads no history should not pay that. So a cut of over 2 MiB is now indexed only once any history has been asked for, which an empty object records.
+Lighter cuts always are, since the first history of most clusters should be fast, and they take under 3% of one core.

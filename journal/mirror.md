@@ -16,3 +16,11 @@ Two exports are of two snapshots, so the tables are no cut until each feed has p
 
 ## Measurements
 
+One run each of `mirror --once` on a 32-core machine, with PostgreSQL 15 beside it, while two other measurements ran.
+
+| Rows | Loading them | A change to each | One change |
+|---|---|---|---|
+| 100,000 | 2.0 s | 1.9 s | 0.7 s |
+| 1,000,000 | 11.8 s | 23.1 s | 1.1 s |
+
+A cut now costs what it changes. Reading and writing take turns on one connection, so overlapping them, or `COPY` for a load, may be faster. Neither was tried.

@@ -32,7 +32,7 @@ export function historyOf(key) {
   const fields = [field("Since", since), field("Until", until)];
   return [
     padded(code(key), hint("With no times, the last day.")),
-    form("row", "Show", show, ...fields),
+    form("stack", "Show", show, element("div.wrap", fields)),
     found,
   ];
 }
@@ -57,10 +57,14 @@ async function addPage(pages, key, query) {
 
 const COLUMNS = [
   column("Time", ({ at, gap }) => new Date(at ?? gap.from).toLocaleString()),
-  column("Workflow", ({ workflow }) => workflow !== undefined && name(workflow)),
-  column("Id", ({ id }) => id !== undefined && link("outcomes", { id }, code(id))),
-  column("Deployment", ({ deployment }) => `${deployment ?? ""}`),
-  column("Caller", ({ caller }) => caller !== undefined && name(caller)),
+  column("Run", ({ workflow, id, deployment, caller }) => [
+    element("p.wrap", workflow && name(workflow), id && link("outcomes", { id }, code(id))),
+    element(
+      "p.wrap",
+      caller && hint("by ", name(caller)),
+      deployment !== undefined && hint(`deployment ${deployment}`),
+    ),
+  ]),
   column("Change", ({ gap, aborted, changes, text }) => [
     gap &&
       notice(

@@ -64,6 +64,7 @@ async fn main() {
             .unwrap();
     };
     stream::iter((FIRST.0..=FIRST.0 + TICKS).map(Tick)).for_each_concurrent(48, put_cut).await;
+    archive.want_index().await.unwrap();
     let began = Instant::now();
     let index = async |first: u64| {
         let mut indexer = Indexer::new(archive.clone(), TIMELINE, Tick(first));

@@ -1,5 +1,5 @@
 //! Each kind of object, and its name. Beside them is `archive.json`, with the format and the owner,
-//! an empty `probe`, and the objects of [standbys](crate::promotion).
+//! an empty `probe`, perhaps an empty `index-wanted`, and the objects of [standbys](crate::promotion).
 //!
 //! | In `timelines/TIMELINE/` | Has |
 //! |---|---|

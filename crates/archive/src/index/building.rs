@@ -16,11 +16,16 @@ use crate::error::{Error, unless_lost};
 use crate::layout::{Name, PERIOD_TICKS, StoredCut};
 use crate::objects::Archive;
 use crate::packing::{self, CHECKSUM_BYTES, HEAD_BYTES};
+use crate::place::Place;
 use crate::spare_time::SpareTime;
 use crate::threads::{aside, compute};
 
 /// A span ends with the cut that brings it to this many, which is about 600,000 payments.
 const ENTRIES_MAX: usize = 3 << 20;
+/// About 25,000 payments a second. Indexing takes 1 µs of each, which shows in the tail at far more.
+const LIGHT_CUT_BYTES_MAX: u64 = 2 << 20;
+/// An empty object, which says that a history has been asked for.
+const WANTED: &str = "index-wanted";
 const SEGMENTS_AT_ONCE: usize = 4;
 /// Of a segment's blocks, as they are compressed, in one turn of the idle thread.
 const BATCH_BYTES: usize = 1 << 20;
@@ -40,18 +45,28 @@ pub struct Indexer {
     next: Tick,
     entries: Vec<Entry>,
     sites: Vec<Site>,
+    /// Whether the last cut was not light.
+    is_busy: bool,
 }
 
 impl Indexer {
     /// One that begins with the cut `first`.
     pub fn new(archive: Archive, timeline: Timeline, first: Tick) -> Self {
-        Self { archive, timeline, first, next: first, entries: Vec::new(), sites: Vec::new() }
+        let (entries, sites, is_busy) = Default::default();
+        Self { archive, timeline, first, next: first, entries, sites, is_busy }
     }
 
     /// Takes in the cuts through `last`, which must have been written. It writes each span that is
     /// full. A cut that has lost anything is in none, so that its readers find that loss.
-    pub async fn add_through(&mut self, last: Tick) -> Result<(), Error> {
+    ///
+    /// It gives false, and takes no more, once the cuts are busy, unless the index is wanted.
+    pub async fn add_through(&mut self, last: Tick) -> Result<bool, Error> {
         while self.next <= last {
+            // A quiet cluster is spared the requests.
+            let is_due = self.next == self.first || self.is_busy;
+            if is_due && !self.archive.is_worth_indexing(self.timeline, self.next).await? {
+                return Ok(false);
+            }
             let read = self.archive.clone().mark_cut(self.timeline, self.next);
             let Some(blocks) = unless_lost(aside(read).await?)? else {
                 self.archive.identity().await?;
@@ -59,6 +74,8 @@ impl Indexer {
                 (self.first, self.next) = (self.next.next(), self.next.next());
                 continue;
             };
+            let bytes = blocks.iter().map(|(site, _)| site.range.end - site.range.start);
+            self.is_busy = bytes.sum::<u64>() > LIGHT_CUT_BYTES_MAX;
             for (site, marks) in blocks {
                 let block = self.sites.len() as Entry;
                 self.entries.extend(marks.iter().map(|it| Entry::from(*it) << u32::BITS | block));
@@ -69,7 +86,7 @@ impl Indexer {
                 self.write().await?;
             }
         }
-        Ok(())
+        Ok(true)
     }
 
     /// Writes what it has as a span, and begins the next.
@@ -87,6 +104,35 @@ impl Indexer {
 }
 
 impl Archive {
+    /// Has busy times indexed too, from now on.
+    pub async fn want_index(&self) -> Result<(), Error> {
+        match self.is_index_wanted().await? {
+            true => Ok(()),
+            false => self.put_at(WANTED.into(), [(); 0]).await,
+        }
+    }
+
+    /// Whether that has been asked.
+    pub async fn is_index_wanted(&self) -> Result<bool, Error> {
+        Ok(self.bytes(WANTED.into()).await?.is_some())
+    }
+
+    /// Whether a cut is to be indexed: it is light, by one of its segments, or the index is wanted.
+    async fn is_worth_indexing(&self, timeline: Timeline, tick: Tick) -> Result<bool, Error> {
+        let stored = unless_lost(self.get::<StoredCut>(timeline, Name::Cut(tick)).await)?;
+        let tenures = stored.unwrap_or_default().cut.tenures;
+        let Some(tenure) = tenures.iter().nth(tick.0 as usize % tenures.len().max(1)) else {
+            return Ok(true);
+        };
+        let path = Name::Segment(tick, *tenure).path(timeline);
+        let size = |place: Arc<Place>| {
+            let path = path.clone();
+            async move { Ok(place.download(path, None).await?.map_or(0, |it| it.size_bytes)) }
+        };
+        let is_light = self.patiently(size).await? * tenures.len() as u64 <= LIGHT_CUT_BYTES_MAX;
+        Ok(is_light || self.is_index_wanted().await?)
+    }
+
     /// The runs of cuts from `first` through `last`, in one period, that no span has.
     pub async fn unindexed(
         &self,

@@ -10,6 +10,7 @@ use leaseflow_protocol::store::Shard;
 use leaseflow_protocol::time::{Tick, Timeline};
 use leaseflow_protocol::{Key, Space, Tenure, Value, Version};
 use tempfile::TempDir;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Indexer, Visit, marks};
 use crate::feed::Cursor;
@@ -195,6 +196,24 @@ async fn a_key_that_the_log_lacks_comes_from_the_one_page_that_may_have_it_once_
     lab.archive.put_outlines(TIMELINE, (after, shard), &[0, 1, 2], outlines).await.unwrap();
     [0, 2].iter().for_each(|page| fs::remove_file(lab.path(Name::Page(after, *page))).unwrap());
     assert_eq!(stored_at(999).await, Ok(Some(expected.into())));
+}
+
+#[tokio::test]
+async fn a_busy_cut_is_indexed_only_once_a_history_has_been_asked_for() {
+    let (lab, tick) = (Lab::new().await, Tick(997));
+    let noise = (0..150_000_u64).flat_map(|it| xxh3_64(&it.to_le_bytes()).to_le_bytes());
+    let noise = Value::from(Vec::from_iter(noise));
+    for tenure in TENURES {
+        let mut busy = segment(tick, tenure);
+        busy[0].writes.push(put(Key::id("padding"), noise.clone()));
+        lab.archive.put(TIMELINE, Name::Segment(tick, tenure), busy).await.unwrap();
+    }
+    for holes in [vec![[tick; 2]], Vec::new()] {
+        lab.index(TICKS).await;
+        assert_eq!(lab.archive.unindexed(TIMELINE, [tick; 2]).await, Ok(holes));
+        lab.assert_has_every_change([5]).await;
+        lab.archive.want_index().await.unwrap();
+    }
 }
 
 #[test]

@@ -2,6 +2,7 @@
 //!
 //! The cuts are dealt out in slices, and a worker follows its own as they are written. A slice is lost
 //! if its worker stops, so the periods are dealt out too, and each worker fills the holes in its own.
+//! Busy times are left out until a history is first asked for, and every period is then looked at again.
 //! Nothing depends on any of this being done, or being done only once.
 
 use std::collections::BTreeSet;
@@ -32,6 +33,8 @@ const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_secs(10);
 /// For each worker that there is, so that the archive gets no more requests from a larger cluster.
 const SWEEP_PAUSE: Duration = Duration::from_secs(60);
+/// Between looks for the first sign that a history has been asked for, for each ten workers.
+const WANT_PAUSE: Duration = Duration::from_secs(10);
 
 fn duty(Standing { view, tenure, ready, .. }: &Standing) -> Option<&Archiving> {
     let is_due = *ready && tenure.is_some() && view.version >= ClusterVersion::HISTORY;
@@ -119,8 +122,9 @@ async fn follow_hole(
         let age = (next.0 - start.0).max(FIRST_SPAN_TICKS).next_power_of_two();
         let end = last.min(Tick(start.0 + age));
         let [_, written] = written_through(shell, timeline, next).await;
-        indexer.add_through(written.min(end)).await?;
-        if written >= end {
+        if !indexer.add_through(written.min(end)).await? {
+            return indexer.write().await;
+        } else if written >= end {
             indexer.write().await?;
         }
         next = written.min(end).next();
@@ -130,16 +134,22 @@ async fn follow_hole(
 
 /// The latest periods go first. Each is looked at once, since a reader can do without a span.
 async fn sweep(shell: &Shell, archiving: &Archiving) -> Result<Infallible, Error> {
-    let mut swept = BTreeSet::new();
+    let (mut swept, mut was_wanted) = (BTreeSet::new(), None);
     loop {
         let [_, written] = written_through(shell, archiving.timeline, Tick(0)).await;
         let archive = shell.uploads.open(archiving).await?;
+        let is_wanted = archive.is_index_wanted().await?;
+        let is_newly_wanted = was_wanted.replace(is_wanted) == Some(false) && is_wanted;
+        swept.retain(|_| !is_newly_wanted);
         let kept = archive.kept((archiving.timeline, Some(written))).await?;
         for &Kept { timeline, first: (start, _), last: (last, _), .. } in kept.iter().rev() {
             // The present period and the one before may yet be indexed by those who follow them.
             let unfinished = if timeline == archiving.timeline { 2 } else { 0 };
-            let end = (last.0 / PERIOD_TICKS + 1).saturating_sub(unfinished);
-            for period in (start.0 / PERIOD_TICKS..end).rev() {
+            let end = last.0 / PERIOD_TICKS + 1;
+            let finished = end.saturating_sub(unfinished);
+            for period in
+                (start.0 / PERIOD_TICKS..if is_newly_wanted { end } else { finished }).rev()
+            {
                 if swept.contains(&(timeline, period)) || !is_own(shell, period) {
                     continue;
                 }
@@ -150,11 +160,23 @@ async fn sweep(shell: &Shell, archiving: &Archiving) -> Result<Infallible, Error
                     indexer.add_through(last).await?;
                     indexer.write().await?;
                 }
-                swept.insert((timeline, period));
+                swept.extend((period < finished).then_some((timeline, period)));
             }
         }
         let oldest = kept.first().map(|it| (it.timeline, it.first.0.0 / PERIOD_TICKS));
         swept = swept.split_off(&oldest.unwrap_or_default());
-        sleep(SWEEP_PAUSE * workers(shell).max(1) as u32).await;
+        rest(shell, &archive, is_wanted).await;
+    }
+}
+
+/// It ends early if the index comes to be wanted.
+async fn rest(shell: &Shell, archive: &Archive, was_wanted: bool) {
+    let workers = workers(shell).max(1) as u32;
+    let end = Instant::now() + SWEEP_PAUSE * workers;
+    while Instant::now() < end {
+        sleep(WANT_PAUSE * workers.div_ceil(10)).await;
+        if !was_wanted && archive.is_index_wanted().await.unwrap_or(false) {
+            break;
+        }
     }
 }

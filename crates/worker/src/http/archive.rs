@@ -21,7 +21,7 @@ use crate::archive::history::Times;
 use crate::archive::setting;
 
 const SETTING_BYTES_MAX: usize = 4 << 10;
-pub(super) const LATE: &str =
+const LATE: &str =
     "the archive or the store did not answer in time; see `leaseflow archive status`";
 const EXPIRED: &str = "what follows that cursor is no longer kept, or it is another archive's; start \
                        again from `leaseflow export --cursor-file`";

@@ -8,10 +8,13 @@ use leaseflow_protocol::history::{
 use leaseflow_protocol::limits::KEY_BYTES_MAX;
 use leaseflow_protocol::request::{Code, Problem};
 
-use super::archive::{LATE, check_times};
+use super::archive::check_times;
 use super::call::{Call, malformed};
 use super::spelling::Failure;
 use crate::archive::history::{self, Times};
+
+const LATE: &str = "the archive is behind, or that time is yet to be indexed; see `leaseflow archive \
+                    status`, and try again later or with a shorter time";
 
 fn key_of(call: &Call) -> Result<Key, Problem> {
     let name = call.subject("")?;
