@@ -108,7 +108,9 @@ fn a_feature_that_is_demanded_must_be_used_and_after_the_upgrade() {
 #[test]
 fn only_a_full_run_demands_features_and_only_those_of_its_store() {
     let demanded = |flags: &str| Args::parse_from(flags.split(' ')).demanded_features().len();
-    assert_eq!(["verify", "verify --tls", "verify --postgres 1"].map(demanded), [11, 11, 10]);
+    let mirror = usize::from(leaseflow_cluster::postgres::find_program("initdb").is_ok());
+    let full = ["verify", "verify --tls", "verify --postgres 1"].map(demanded);
+    assert_eq!(full.map(|count| count - mirror), [12, 12, 11]);
     for flags in ["--seconds 0", "--faults kill-worker", "--rate 10", "--worker-flags=--traces=off"]
     {
         assert_eq!(demanded(&format!("verify {flags}")), 0);
