@@ -456,6 +456,15 @@ async fn a_primary_and_a_standby_of_bb3b0a76_go_on_with_their_archive() {
     go_on_with_archive("bb3b0a76/archive").await;
 }
 
+/// The feed as releases before version 26 gave it, whose lines had no `at`.
+fn without_times(feed: &str) -> String {
+    let without = |line: &str| match line.split_once(r#"","at":""#) {
+        Some((cursor, rest)) => format!("{cursor}{}", &rest[rest.find('"').unwrap()..]),
+        None => line.to_owned(),
+    };
+    feed.split_inclusive('\n').map(without).collect()
+}
+
 async fn go_on_with_archive(name: &str) {
     let fixture = Fixture::unpack(name).await;
     let [primary, standby] = [("primary", 0), ("standby", 1)].map(|(folder, place)| {
@@ -467,7 +476,8 @@ async fn go_on_with_archive(name: &str) {
     });
     let (primary, standby) = (fixture.served_by(&primary).await, fixture.served_by(&standby).await);
     primary.command(&["run", "sell", "7"]).succeeds();
-    assert!(primary.command(&["changes"]).succeeds().starts_with(&fixture.expected.feed));
+    let feed = primary.command(&["changes"]).succeeds();
+    assert!(without_times(&feed).starts_with(&fixture.expected.feed));
     assert!(standby.command(&["standby", "promote"]).succeeds().contains("none was lost"));
     standby.assert_whole().await;
 }
