@@ -67,3 +67,4 @@ At first every cut was indexed, on the guess that a thread in the idle class cou
 The host was slow in the first run, and the last run's other figures were not kept. So indexing takes 1.1 µs, and seems to add 3 ms to p99 on a machine that is nearly full.
 A cluster that reads no history should not pay that. So a cut of over 2 MiB is now indexed only once any history has been asked for, which an empty object records.
 Lighter cuts always are, since the first history of most clusters should be fast, and they take under 3% of one core.
+The run above has not been repeated since. What remains on a busy cluster is the notes, and three small reads for each slice.
