@@ -76,7 +76,10 @@ fn two_chains_on_one_executor_part_ways_when_another_is_idle() {
 
 #[test]
 fn long_backlogs_behind_two_keys_run_in_order_and_once_each() {
-    let mut world = World::with(|config| (config.batch_jobs_max, config.hot_keys_max) = (16, 0));
+    // An executor that is idle has the whole backlog looked at.
+    let mut world = World::with(|config| {
+        (config.executors, config.batch_jobs_max, config.hot_keys_max) = (3, 16, 0)
+    });
     ["x", "y"].into_iter().for_each(|key| world.place(A, key));
     world.hold(A, Kind::Results);
     let mut adds = [Vec::new(), Vec::new()];
