@@ -441,6 +441,100 @@ paths:
         "200": { $ref: "#/components/responses/Deployed" }
         default: { $ref: "#/components/responses/NoOutcome" }
 
+  /v1/trial:
+    get:
+      operationId: trial
+      x-scope: monitor
+      summary: The latest trial, whether it is open or not
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200": { $ref: "#/components/responses/LatestTrial" }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /v1/trials:
+    post:
+      operationId: beginTrial
+      x-scope: deploy
+      summary: Give new code a share of the runs, beside the current code
+      parameters:
+        - { name: percent, in: query, required: true, schema: { type: integer, format: int64, minimum: 0, maximum: 100 } }
+        - name: compare
+          in: query
+          description: Whether it only runs beside the current code, and commits nothing.
+          schema: { type: boolean, default: false }
+        - name: stop_after
+          in: query
+          description: How many failures stop it. The default is 10.
+          schema: { type: integer, format: int64, minimum: 1 }
+        - name: allow_removing
+          in: query
+          description: Whether it may lack workflows that are served now.
+          schema: { type: boolean, default: false }
+        - { name: author, in: query, schema: { type: string } }
+        - { name: message, in: query, schema: { type: string } }
+        - $ref: "#/components/parameters/Replaces"
+        - $ref: "#/components/parameters/Timeout"
+      requestBody:
+        description: A bundle, as `leaseflow deploy` compiles it.
+        required: true
+        content: { application/octet-stream: {} }
+      responses:
+        "200":
+          description: Every live worker has loaded it, or it has ended already.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Deployed" } } }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /v1/trials/{number}:
+    put:
+      operationId: setTrial
+      x-scope: deploy
+      summary: Change an open trial's share
+      parameters:
+        - { name: number, in: path, required: true, schema: { type: integer, format: int64 } }
+        - name: Leaseflow-Seen-Revision
+          in: header
+          description: If the share was set after this revision of the view, nothing changes.
+          schema: { type: integer, format: int64, minimum: 0 }
+        - $ref: "#/components/parameters/Timeout"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [percent]
+              properties: { percent: { type: integer, format: int64, minimum: 0, maximum: 100 } }
+      responses:
+        "200": { $ref: "#/components/responses/LatestTrial" }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /v1/trials/{number}/promote:
+    post:
+      operationId: promoteTrial
+      x-scope: deploy
+      summary: Make a trial's code current
+      parameters:
+        - { name: number, in: path, required: true, schema: { type: integer, format: int64 } }
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200": { $ref: "#/components/responses/LatestTrial" }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
+  /v1/trials/{number}/stop:
+    post:
+      operationId: stopTrial
+      x-scope: deploy
+      summary: End a trial, and deploy the current code again
+      parameters:
+        - { name: number, in: path, required: true, schema: { type: integer, format: int64 } }
+        - { name: author, in: query, schema: { type: string } }
+        - { name: message, in: query, schema: { type: string } }
+        - $ref: "#/components/parameters/Timeout"
+      responses:
+        "200": { $ref: "#/components/responses/LatestTrial" }
+        default: { $ref: "#/components/responses/NoOutcome" }
+
   /v1/export:
     get:
       operationId: export
@@ -1377,6 +1471,16 @@ components:
     Deployed:
       description: Every live worker serves it.
       content: { application/json: { schema: { $ref: "#/components/schemas/Deployed" } } }
+    LatestTrial:
+      description: The latest trial.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [trial, is_data_withheld]
+            properties:
+              trial: { oneOf: [{ $ref: "#/components/schemas/TrialStatus" }, { type: "null" }] }
+              is_data_withheld: { type: boolean, description: "Whether the differences are left out. Only `GET` has them, for the `read` scope." }
     TokenSpecs:
       description: The oldest first.
       content:
@@ -1432,6 +1536,7 @@ components:
             - invalid_arguments
             - upgrade_pending
             - cursor_expired
+            - trial_open
             - method_not_allowed
             - not_found
             - overloaded
@@ -1577,13 +1682,62 @@ components:
               deployed_unix_ms: { type: integer, format: int64 }
               digest: { type: string, description: The same for deployments of the same code. }
               has_code: { type: boolean, description: Whether it can be rolled back to. }
-              note:
-                type: object
-                required: [author, token, message]
-                properties:
-                  author: { type: string, description: Whoever the caller said that it was. }
-                  token: { type: [string, "null"], description: The name of the token that it showed. }
-                  message: { type: string }
+              note: { $ref: "#/components/schemas/Note" }
+    Note:
+      type: object
+      required: [author, token, message]
+      properties:
+        author: { type: string, description: Whoever the caller said that it was. }
+        token: { type: [string, "null"], description: The name of the token that it showed. }
+        message: { type: string }
+    TrialStatus:
+      type: object
+      required:
+        [deployment, percent, compare, stop_after, state, began_unix_ms, note, ended_by, loading, workflows, latest_differences]
+      properties:
+        deployment: { type: integer, format: int64 }
+        percent: { type: integer, format: int64 }
+        compare: { type: boolean }
+        stop_after: { type: integer, format: int64 }
+        state: { enum: [open, promoted, stopped, failed], description: It has `failed` if it stopped itself. }
+        began_unix_ms: { type: integer, format: int64 }
+        note: { $ref: "#/components/schemas/Note" }
+        ended_by: { type: [integer, "null"], format: int64, description: The deployment that ended it. }
+        loading: { type: array, items: { type: string }, description: The live workers that have yet to load it. }
+        workflows: { type: object, additionalProperties: { $ref: "#/components/schemas/TrialCounts" } }
+        latest_differences: { type: array, items: { $ref: "#/components/schemas/TrialDifference" } }
+    TrialCounts:
+      type: object
+      required: [old, new, failures, differences, skipped]
+      properties:
+        old: { $ref: "#/components/schemas/TrialEndings" }
+        new: { $ref: "#/components/schemas/TrialEndings" }
+        failures: { type: integer, format: int64 }
+        differences: { type: integer, format: int64 }
+        skipped: { type: integer, format: int64, description: Runs in the share that were left to the current code. }
+    TrialEndings:
+      type: object
+      required: [committed, aborted]
+      properties:
+        committed: { type: integer, format: int64 }
+        aborted: { type: object, additionalProperties: { type: integer, format: int64 }, description: By code. }
+    TrialDifference:
+      type: object
+      required: [unix_ms, id, workflow, items, is_partial]
+      properties:
+        unix_ms: { type: integer, format: int64 }
+        id: { type: [string, "null"] }
+        workflow: { type: string }
+        is_partial: { type: boolean, description: Whether its numbers are those of one portion of a split value. }
+        items:
+          type: array
+          items:
+            type: object
+            required: [what, old, new]
+            properties:
+              what: { type: string, description: "Such as `result`, or `key wallet:17`." }
+              old: { type: [string, "null"] }
+              new: { type: [string, "null"] }
     Status:
       type: object
       required: [name, tenure, ready, serving, workflows, view, departed, hot_keys]
@@ -1610,6 +1764,7 @@ components:
         tenures_begun: { type: integer, format: int64 }
         suspects: { type: array, items: { type: integer, format: int64 } }
         deployment: { type: integer, format: int64, description: The one that every worker should serve. }
+        trial: { type: object, description: "The open trial's `deployment`, `percent`, `compare` and `stop_after`." }
         cut: { type: integer, format: int64, description: How many backups and exports have begun. }
         is_cut_open: { type: boolean }
         id_window: { $ref: "#/components/schemas/IdWindow" }
@@ -1926,7 +2081,8 @@ components:
         id: { type: [string, "null"] }
         workflow: { type: string }
         deployment: { type: integer, format: int64 }
-        code: { enum: [exception, limit_exceeded] }
+        code: { enum: [exception, limit_exceeded, invalid_arguments, too_large], description: Only a trial has the last two. }
+        trial: { type: boolean, description: "It was a trial's code that failed, and the current code ran instead." }
         message: { type: string }
         stack: { type: array, items: { type: string }, description: Innermost first. }
         traceparent: { type: [string, "null"] }

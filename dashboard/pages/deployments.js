@@ -3,6 +3,7 @@
 import { call } from "../api.js";
 import { element } from "../dom.js";
 import { badge, card, column, hint, name, notice, numeric, padded, table } from "../parts.js";
+import { trialCards } from "../trial.js";
 
 export const title = "Deployments";
 export const purpose = "Rolling back deploys old code under a new number. Keys are not changed.";
@@ -16,10 +17,11 @@ export function open() {
 
 async function list(page, ...news) {
   const { status, body } = await call("GET", "v1/deployments", { expected: "deployments" });
+  const trial = status === 200 ? await trialCards((...news) => list(page, ...news)) : [];
   const history =
     status === 200 ? deploymentTable(page, body.deployments) : padded(notice("bad", body.message));
   const caption = hint(`Newest first, as of ${new Date().toLocaleTimeString()}`);
-  page.replaceChildren(...news, card("History", caption, history));
+  page.replaceChildren(...news, ...trial, card("History", caption, history));
 }
 
 function deploymentTable(page, deployments) {

@@ -17,7 +17,7 @@ export function draw({ overview: { failures, backlog, gathered_unix_ms, is_data_
     : "The last few of each workflow";
   const columns = [
     column("Workflow", ({ workflow }) => name(workflow)),
-    numeric("Deployment", ({ deployment }) => String(deployment)),
+    numeric("Deployment", ({ deployment, trial }) => `${trial ? "trial " : ""}${deployment}`),
     column("Id", ({ id }) => (id ? link("outcomes", { id }, element("code", id)) : hint("none"))),
     column("Code", ({ code }) => badge("bad", code)),
     column("Message and stack", (failure) => element("code", details(failure))),

@@ -2,12 +2,13 @@
 
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
-import { rmSync } from "node:fs";
+import { rmSync, writeFileSync } from "node:fs";
 import test from "node:test";
 import axe from "axe-core";
 import {
   PATIENCE_MS,
   WORKFLOWS,
+  eventually,
   leaseflow,
   startCluster,
 } from "../../sdk/typescript/test/cluster.js";
@@ -195,6 +196,22 @@ pageTest("a deployment can be rolled back to", "", async (page) => {
   page.once("dialog", (question) => question.accept());
   await press(page, "Roll back");
   await seeRow(page, "Deployment 3", "current");
+});
+
+pageTest("a trial shows old code beside new, and can be stopped", "", async (page) => {
+  const file = `${cluster.dir}/tried.ts`;
+  const changed = `export const decline = workflow({ run: () => abort(${JSON.stringify(MARKUP)}) })`;
+  const imports = `import { abort, workflow } from "leaseflow"`;
+  writeFileSync(file, `${imports}; export * from ${JSON.stringify(WORKFLOWS)}; ${changed}`);
+  await leaseflow("deploy", file, "--trial=100", "--compare", "--url", home);
+  await run(home, "decline", { key: "declined" });
+  await eventually(async () => /differed/.test(await leaseflow("trial", "status", "--url", home)));
+  await go(page, "Deployments");
+  await see(page, "Trial", "0 failures and 1 difference");
+  await seeRow(page, "decline", "outcome", "aborted: declined", MARKUP);
+  page.once("dialog", (question) => question.accept());
+  await press(page, "Stop");
+  await seeRow(page, "Deployment 5", "trial 4 was stopped", "current");
 });
 
 test("with TLS it asks for a token until one is accepted, and sees every node", async (context) => {

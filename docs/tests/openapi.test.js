@@ -1,12 +1,12 @@
 // Checks ../openapi.yaml against the server's routes, and against a real cluster's answers.
 
 import assert from "node:assert/strict";
-import { readFileSync, readdirSync } from "node:fs";
+import { readFileSync, readdirSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import test, { after } from "node:test";
 import { Validator } from "@seriousme/openapi-schema-validator";
 import { Ajv2020 } from "ajv/dist/2020.js";
-import { CLONE, PATIENCE_MS, startCluster } from "../../sdk/typescript/test/cluster.js";
+import { CLONE, PATIENCE_MS, eventually, startCluster } from "../../sdk/typescript/test/cluster.js";
 
 const validator = new Validator();
 const validity = await validator.validate(join(CLONE, "docs/openapi.yaml"));
@@ -148,6 +148,23 @@ test("answers fit their descriptions", async () => {
   await expect(400, "POST /v1/deployments", { body: "not a bundle" });
   await expect(200, "POST /v1/deployments/1/rollback");
   await expect(400, "POST /v1/deployments/99/rollback");
+  await expect(200, "GET /v1/trial");
+  await expect(400, "POST /v1/trials?percent=5", { body: "not a bundle" });
+  const tried = join(cluster.dir, "tried.ts");
+  writeFileSync(
+    tried,
+    `import { workflow } from "leaseflow"; export const increment = workflow({ run() {} })`,
+  );
+  await cluster.operate("deploy", tried, "--trial=100", "--compare", "--allow-removing");
+  await expect(200, run, { body: '{"keys": ["a"]}' });
+  await eventually(async () => /differed/.test(await cluster.operate("trial", "status")));
+  await expect(200, "GET /v1/trial");
+  await expect(200, "GET /v1/status");
+  await expect(409, "POST /v1/trials?percent=5", { body: "another" });
+  await expect(400, "PUT /v1/trials/3", { body: '{"percent": 101}' });
+  await expect(200, "PUT /v1/trials/3", { body: '{"percent": 5}' });
+  await expect(200, "POST /v1/trials/3/stop?author=ann");
+  await expect(400, "POST /v1/trials/3/promote");
   await expect(200, "GET /v1/backup");
   await expect(200, "POST /v1/restore", { body: '"abandon"' });
   await expect(400, "POST /v1/restore/batches", { body: "not a batch" });

@@ -32,7 +32,7 @@ use tokio::runtime::{self, Runtime};
 
 use crate::admin::{
     archive, audit, deploy, failures, id_window, issuers, login, standby, status, stores, tokens,
-    topics, upgrade,
+    topics, trial, upgrade,
 };
 use crate::data::{
     backup, changes, dead_letters, each, history, import, mirror, read, restore, run,
@@ -56,6 +56,9 @@ enum Command {
     Worker(worker::Args),
     /// Switch every worker to a module's workflows.
     Deploy(deploy::Args),
+    /// Judge, widen, promote or stop new code that is on trial.
+    #[command(subcommand)]
+    Trial(trial::Command),
     /// List the latest deployments.
     Deployments(remote::Remote),
     /// Deploy the code of an earlier deployment again.
@@ -219,6 +222,7 @@ fn run(command: Command) -> Result<ExitCode> {
             Command::Store(args) => store::run(args).await?,
             Command::Worker(args) => worker::run(args).await?,
             Command::Deploy(args) => deploy::run(args).await?,
+            Command::Trial(command) => trial::run(command).await?,
             Command::Deployments(remote) => deploy::list(remote).await?,
             Command::Rollback(args) => deploy::roll_back(args).await?,
             Command::Status(args) => status::run(args).await?,

@@ -382,7 +382,7 @@ impl Client {
         self.json(self.request(verb, path, body).await?).await
     }
 
-    async fn json<T: DeserializeOwned>(&self, response: Response) -> Result<T, Error> {
+    pub(crate) async fn json<T: DeserializeOwned>(&self, response: Response) -> Result<T, Error> {
         serde_json::from_slice(&body::whole(response, self.timeout).await?).map_err(unreadable)
     }
 
@@ -396,7 +396,7 @@ impl Client {
     }
 
     /// `condition` is a header.
-    async fn request_if<'a>(
+    pub(crate) async fn request_if<'a>(
         &'a self,
         condition: Option<(&str, u64)>,
         method: Method,

@@ -31,6 +31,7 @@ mod recipient;
 mod routes;
 mod table;
 mod token_file;
+mod trials;
 mod watch;
 
 pub use body::Download;

@@ -59,6 +59,9 @@ pub struct Submission {
     /// The time and lag that this worker has given it anew (`execute/dating.rs`). It keeps its priority.
     #[serde(skip)]
     pub(crate) new_date: Option<(u64, ClockLag)>,
+    /// How often a trial's runs of it have missed on this worker (`execute/trial.rs`).
+    #[serde(skip)]
+    pub(crate) trial_misses: u8,
 }
 
 impl Submission {
@@ -130,6 +133,7 @@ impl Submission {
             is_timed: false,
             lag: ClockLag::NONE,
             new_date: None,
+            trial_misses: 0,
         })
     }
 

@@ -1,13 +1,18 @@
 //! The meta shard: the membership service, the code that has been deployed, and the access tokens.
 
+mod trial;
+
 use std::collections::VecDeque;
 
 use leaseflow_protocol::Value;
 use leaseflow_protocol::access::TokenList;
 use leaseflow_protocol::archive::ArchiveRequest;
-use leaseflow_protocol::membership::{self, DeploymentId, ExpiryReason, Note, Profile, View};
+use leaseflow_protocol::membership::{
+    self, Changes, DeploymentId, ExpiryReason, Note, Profile, View,
+};
 use leaseflow_protocol::standby::StandbyRequest;
 use leaseflow_protocol::store::{Basis, MetaRequest, Numbers, Reply};
+use leaseflow_protocol::trial::{TrialRequest, TrialState};
 use leaseflow_protocol::version::ClusterVersion;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -27,6 +32,8 @@ pub struct Meta {
     /// The newest first.
     deployments: VecDeque<Deployment>,
     tokens: TokenList,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    trial: Option<trial::Latest>,
 }
 
 leaseflow_protocol::self_describing!(Meta);
@@ -54,7 +61,7 @@ impl Meta {
     /// For replaying a log, which may be of any version.
     pub fn before_any_entry() -> Self {
         let (membership, deployments, tokens) = Default::default();
-        Self { membership, deployments, tokens }
+        Self { membership, deployments, tokens, trial: None }
     }
 
     /// Call it before each entry of the log, with the version that this names.
@@ -101,14 +108,20 @@ impl Meta {
 
     /// Its worker checked the token, but may have been suspended since, and no seal stops this.
     fn is_by_a_revoked_token(&self, request: &MetaRequest) -> bool {
-        let (MetaRequest::Deploy { by, .. }
-        | MetaRequest::SetIdWindow { by, .. }
-        | MetaRequest::ReplaceLoad { by, .. }
-        | MetaRequest::Archive(ArchiveRequest::Set { by, .. })
-        | MetaRequest::Archive(ArchiveRequest::Standby(StandbyRequest::Promote(by)))
-        | MetaRequest::RaiseVersionFloor { by, .. }) = request
-        else {
-            return false;
+        let by = match request {
+            MetaRequest::Deploy { by, .. }
+            | MetaRequest::SetIdWindow { by, .. }
+            | MetaRequest::ReplaceLoad { by, .. }
+            | MetaRequest::Archive(ArchiveRequest::Set { by, .. })
+            | MetaRequest::Archive(ArchiveRequest::Standby(StandbyRequest::Promote(by)))
+            | MetaRequest::RaiseVersionFloor { by, .. } => by,
+            MetaRequest::Trial(request) => match &**request {
+                TrialRequest::Begin { by, .. }
+                | TrialRequest::Set { by, .. }
+                | TrialRequest::End { by, .. } => by,
+                TrialRequest::Status | TrialRequest::Report { .. } => return false,
+            },
+            _ => return false,
         };
         by.is_some_and(|by| !self.tokens.has(&by))
     }
@@ -128,9 +141,10 @@ impl Meta {
             MetaRequest::Renew(renewal) if renewal.revision == self.membership.revision() => {
                 Reply::Done
             }
-            MetaRequest::Renew(renewal) => Reply::Changes(
-                self.membership.changes_since(renewal.revision, self.tokens.revision),
-            ),
+            MetaRequest::Renew(renewal) => {
+                let changes = self.membership.changes_since(renewal.revision, self.tokens.revision);
+                Reply::Changes(Changes { view: self.with_trial(changes.view), ..changes })
+            }
             MetaRequest::View => Reply::View(self.view()),
             MetaRequest::ReplaceLoad { load, tenures, .. } => {
                 self.membership.replace_load(*load, tenures);
@@ -189,10 +203,12 @@ impl Meta {
                     Some(repeated) => Reply::Deployed(repeated.id),
                     None if replaces.is_some_and(|id| id != current) => Reply::Done,
                     None => {
+                        self.close_trial(TrialState::Stopped, wall_ms);
                         Reply::Deployed(self.deploy(digest_of(&code), code, nonce, note, wall_ms))
                     }
                 }
             }
+            MetaRequest::Trial(request) => self.apply_to_trial(*request, wall_ms, digest_of),
             MetaRequest::Code(id) => self.code(id),
             MetaRequest::Deployments => self.deployments(),
             MetaRequest::Heard(revision) => Reply::Behind(self.membership.behind(revision)),
@@ -234,6 +250,7 @@ impl Meta {
             MetaRequest::Archive(ArchiveRequest::Resolved) => {
                 Some(self.membership.archive_progress(true))
             }
+            MetaRequest::Trial(it) if **it == TrialRequest::Status => Some(self.trial_status()),
             MetaRequest::Code(id) => Some(self.code(*id)),
             MetaRequest::Deployments => Some(self.deployments()),
             MetaRequest::Heard(revision) => Some(Reply::Behind(self.membership.behind(*revision))),
@@ -245,12 +262,19 @@ impl Meta {
 
     /// The latest view.
     pub fn view(&self) -> View {
-        self.membership.view_since(0, self.tokens.revision)
+        self.with_trial(self.membership.view_since(0, self.tokens.revision))
     }
 
-    /// The code of each deployment that still has it.
+    fn with_trial(&self, view: View) -> View {
+        View { trial: self.open_trial().cloned().map(Box::new), ..view }
+    }
+
+    /// The code of each deployment that still has it, and of an open trial.
     pub fn codes(&self) -> impl Iterator<Item = &Value> {
-        self.deployments.iter().filter_map(|deployment| deployment.code.as_ref())
+        self.deployments
+            .iter()
+            .chain(self.trial_entry())
+            .filter_map(|deployment| deployment.code.as_ref())
     }
 
     fn raise_version_floor(&mut self, floor: ClusterVersion) -> Reply {
@@ -274,19 +298,17 @@ impl Meta {
         wall_ms: u64,
     ) -> DeploymentId {
         let id = self.membership.next_deployment();
-        self.deployments.push_front(Deployment {
-            id,
-            nonce,
-            wall_ms,
-            digest,
-            note,
-            code: Some(code),
-        });
+        self.remember(Deployment { id, nonce, wall_ms, digest, note, code: Some(code) });
+        id
+    }
+
+    fn remember(&mut self, deployment: Deployment) {
+        self.deployments.push_front(deployment);
         self.deployments.truncate(DEPLOYMENTS_MAX);
-        if let Some(old) = self.deployments.get_mut(CODES_MAX) {
+        if let Some(old) = self.deployments.iter_mut().filter(|it| it.code.is_some()).nth(CODES_MAX)
+        {
             old.code = None;
         }
-        id
     }
 
     fn deployments(&self) -> Reply {
@@ -319,7 +341,7 @@ impl Meta {
     }
 
     fn code(&self, id: DeploymentId) -> Reply {
-        let deployment = self.deployments.iter().find(|known| known.id == id);
+        let deployment = self.deployments.iter().chain(self.trial_entry()).find(|it| it.id == id);
         Reply::Code(deployment.and_then(|deployment| deployment.code.clone()))
     }
 }

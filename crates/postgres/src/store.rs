@@ -143,9 +143,7 @@ impl PostgresStore {
     fn pool_for(&self, request: &Request) -> Option<&Pool> {
         Some(match request {
             // Code may take seconds to cross, which renewals cannot wait for.
-            Request::Meta(MetaRequest::Deploy { .. } | MetaRequest::Code(_)) => {
-                &self.shards[0].background
-            }
+            Request::Meta(request) if request.is_bulky() => &self.shards[0].background,
             Request::Meta(_) => &self.meta,
             Request::Journal(tenure, request) => {
                 let pools = &self.shards[tenure.0 as usize % self.shards.len()];

@@ -26,7 +26,7 @@ pub struct Failure {
     pub workflow: String,
     /// The code that ran.
     pub deployment: DeploymentId,
-    /// One of [`FAILURE_CODES`].
+    /// One of [`FAILURE_CODES`]. A trial's may also be that of a refusal of the arguments.
     pub code: String,
     /// What the client was told.
     pub message: String,
@@ -36,6 +36,9 @@ pub struct Failure {
     pub traceparent: Option<String>,
     /// JSON text. Only a dead letter has it, and only if it fits in an event.
     pub arguments: Option<String>,
+    /// It was a trial's code that failed. The current code ran instead, so no client saw this.
+    #[serde(default, skip_serializing_if = "crate::is_default")]
+    pub trial: bool,
 }
 
 impl Failure {

@@ -44,6 +44,7 @@ mod tag;
 pub mod time;
 pub mod totals;
 pub mod traces;
+pub mod trial;
 pub mod upgrade;
 mod value;
 pub mod version;

@@ -21,6 +21,7 @@ use crate::guard::Guard;
 use crate::load::Load;
 use crate::problem::{Code, Problem};
 use crate::time::Archiving;
+use crate::trial::Trial;
 use crate::version::{ClusterVersion, Program};
 use crate::{IdWindow, SnapshotEpoch, Tenure};
 
@@ -139,6 +140,9 @@ pub struct View {
     pub suspects: Vec<Tenure>,
     /// The code that every worker should serve.
     pub deployment: DeploymentId,
+    /// New code that gets a share of the runs beside that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub trial: Option<Box<Trial>>,
     /// The latest snapshot. Every earlier one has ended.
     #[serde(rename = "cut")]
     pub snapshot: SnapshotEpoch,

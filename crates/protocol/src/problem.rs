@@ -53,4 +53,6 @@ pub enum Code {
     UpgradePending,
     /// What follows a cursor of the change feed is no longer kept. Only HTTP has it.
     CursorExpired,
+    /// A [trial](crate::trial) is open, and must end first. Only HTTP has it.
+    TrialOpen,
 }

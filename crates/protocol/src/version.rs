@@ -98,6 +98,8 @@ impl ClusterVersion {
     pub const CREDENTIALS: Self = Self(26);
     /// The archive notes each transaction's caller and each abort's keys, and has an index.
     pub const HISTORY: Self = Self(26);
+    /// New code may be given a [trial](crate::trial).
+    pub const TRIALS: Self = Self(26);
     /// A crowded store's clients open streams on a standing connection to each node.
     pub const STREAMS: Self = Self(26);
     /// The last release's. A worker serves no earlier one: it raises such a cluster to this first.

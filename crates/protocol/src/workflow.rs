@@ -12,6 +12,7 @@ use crate::membership::DeploymentId;
 use crate::number::whole_number;
 use crate::portion::Places;
 use crate::request::{Outcome, Problem};
+use crate::trial::Finding;
 use crate::{Key, Value};
 
 /// One call of a workflow. Running it again on the same values touches the same keys.
@@ -284,4 +285,17 @@ pub trait Runner {
 
     /// Hears that the last run was not just a try, and has failed.
     fn report(&mut self, _failure: Failure) {}
+
+    /// The runner of that [trial](crate::trial)'s code, if it is loaded and may still be used.
+    fn trial(&mut self, _trial: DeploymentId) -> Option<&mut dyn Runner> {
+        None
+    }
+
+    /// Whether the current code and the trial's both have the workflow, as the same kind.
+    fn can_try(&self, _workflow: &str) -> bool {
+        false
+    }
+
+    /// Hears what a run has shown of that trial.
+    fn tell_trial(&mut self, _trial: DeploymentId, _workflow: &str, _finding: Finding<'_>) {}
 }

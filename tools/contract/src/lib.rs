@@ -30,6 +30,8 @@ macro_rules! tests {
             meta::a_tenure_that_stops_renewing_expires,
             meta::a_deployment_happens_once,
             meta::a_deployment_replaces_only_the_one_that_it_names,
+            meta::a_trial_counts_each_report_once_and_stops_itself,
+            meta::only_a_promotion_makes_a_trials_code_current,
             meta::deployments_are_listed_newest_first,
             meta::a_late_change_does_not_bring_a_revoked_token_back,
             meta::a_revoked_token_changes_neither_the_code_nor_the_id_window,

@@ -6,6 +6,7 @@ use leaseflow_protocol::SnapshotEpoch;
 use leaseflow_protocol::access::{Scope, TokenList, TokenSpec};
 use leaseflow_protocol::membership::{DeploymentId, ExpiryReason, Note, Profile, Renewal, View};
 use leaseflow_protocol::store::{Incarnation, MetaRequest, Reply, Request, Store, Traces};
+use leaseflow_protocol::trial::{Counts, Findings, Trial, TrialRequest, TrialState, TrialStatus};
 use leaseflow_protocol::{IdWindow, Tenure};
 
 use crate::insist;
@@ -142,6 +143,76 @@ pub async fn deployments_are_listed_newest_first(store: &dyn Store) {
     assert_eq!(numbers, [(3, true), (2, true), (1, true)]);
     assert_eq!(listed[1].note.message, "other");
     assert!(listed[0].digest == listed[2].digest && listed[0].digest != listed[1].digest);
+}
+
+async fn ask_of_trial(store: &dyn Store, request: TrialRequest) -> Reply {
+    ask(store, MetaRequest::Trial(Box::new(request))).await
+}
+
+async fn trial_after(store: &dyn Store, request: TrialRequest) -> TrialStatus {
+    let Reply::Trial(Some(status)) = ask_of_trial(store, request).await else { panic!("no trial") };
+    *status
+}
+
+async fn begin_trial(store: &dyn Store, number: u64, nonce: u64) -> Reply {
+    let trial =
+        Trial { deployment: DeploymentId(number), percent: 5, compare: false, stop_after: 2 };
+    let (code, note) = ("new".into(), Note::default());
+    ask_of_trial(store, TrialRequest::Begin { code, nonce, note, trial, by: None }).await
+}
+
+async fn deploy_old_code(store: &dyn Store, nonce: u64) -> Reply {
+    let (code, note) = ("old".into(), Note::default());
+    ask(store, MetaRequest::Deploy { code, nonce, note, replaces: None, by: None }).await
+}
+
+/// It does so by deploying the current code again, and its own code is then gone.
+pub async fn a_trial_counts_each_report_once_and_stops_itself(store: &dyn Store) {
+    let deployment = DeploymentId(2);
+    deploy_old_code(store, 1).await;
+    assert_eq!(begin_trial(store, 2, 2).await, Reply::Deployed(deployment));
+    let report = |sequence| {
+        let workflows = [("pay".to_owned(), Counts { failures: 1, ..Counts::default() })].into();
+        let findings = Findings { workflows, ..Findings::default() };
+        ask_of_trial(
+            store,
+            TrialRequest::Report { deployment, tenure: Tenure(1), sequence, findings },
+        )
+    };
+    report(1).await;
+    report(1).await;
+    assert_eq!(trial_after(store, TrialRequest::Status).await.state, TrialState::Open);
+    report(2).await;
+    assert_eq!(trial_after(store, TrialRequest::Status).await.state, TrialState::Failed);
+    assert_eq!(begin_trial(store, 2, 2).await, Reply::Deployed(deployment));
+    let view = view(store).await;
+    assert_eq!((view.deployment, view.trial), (DeploymentId(3), None));
+    assert_eq!(
+        ask(store, MetaRequest::Code(view.deployment)).await,
+        Reply::Code(Some("old".into()))
+    );
+    assert_eq!(ask(store, MetaRequest::Code(deployment)).await, Reply::Code(None));
+}
+
+/// Nor does a late request about an earlier trial.
+pub async fn only_a_promotion_makes_a_trials_code_current(store: &dyn Store) {
+    let promote = |number| {
+        let (deployment, note) = (DeploymentId(number), Note::default());
+        trial_after(store, TrialRequest::End { deployment, promotes: true, note, by: None })
+    };
+    let current = async || ask(store, MetaRequest::Code(view(store).await.deployment)).await;
+    assert!(matches!(begin_trial(store, 1, 1).await, Reply::Refused(_)));
+    deploy_old_code(store, 2).await;
+    begin_trial(store, 2, 3).await;
+    assert!(matches!(begin_trial(store, 2, 4).await, Reply::Refused(_)));
+    assert_eq!(deploy_old_code(store, 5).await, Reply::Deployed(DeploymentId(3)));
+    assert_eq!(promote(2).await.state, TrialState::Stopped);
+    assert!(matches!(begin_trial(store, 2, 6).await, Reply::Refused(_)));
+    begin_trial(store, 4, 7).await;
+    assert_eq!(promote(2).await.state, TrialState::Open);
+    assert_eq!(current().await, Reply::Code(Some("old".into())));
+    assert_eq!(promote(4).await.ended_by, Some(DeploymentId(4)));
+    assert_eq!(current().await, Reply::Code(Some("new".into())));
 }
 
 /// The list of tokens is replaced only over the revision that the change was made from.

@@ -45,6 +45,8 @@ pub enum Feature {
     Mirror,
     /// Values compared in a restore of the archive.
     Archive,
+    /// Runs of a trial's code.
+    Trials,
     /// Faults of the standby.
     StandbyFaults,
     /// Values compared in the promoted standby.
@@ -65,6 +67,7 @@ impl fmt::Display for Feature {
             Self::History => "changes in keys' histories",
             Self::Mirror => "values in the mirror",
             Self::Archive => "values restored from the archive",
+            Self::Trials => "runs on trial",
             Self::StandbyFaults => "faults of the standby",
             Self::Standby => "values in the promoted standby",
         })

@@ -89,6 +89,9 @@ pub struct Args {
     /// is by default and PostgreSQL is installed]
     #[arg(long, requires = "archive")]
     mirror: bool,
+    /// Keep beginning and ending trial deploys [default: on, unless --seconds or --faults is given]
+    #[arg(long, conflicts_with = "url")]
+    trials: bool,
     /// Added to each worker's command, such as "--lease-timeout-ms 200 --cache-mib 1"
     #[arg(long, value_delimiter = ' ', allow_hyphen_values = true, value_name = "FLAGS")]
     worker_flags: Vec<String>,
@@ -140,6 +143,10 @@ impl Args {
 
     fn mirrors(&self) -> bool {
         self.mirror || self.is_full() && leaseflow_cluster::postgres::find_program("initdb").is_ok()
+    }
+
+    fn has_trials(&self) -> bool {
+        self.trials || self.is_full()
     }
 
     /// A shorter or lighter run may miss a feature by chance, and workers' flags may turn one off.

@@ -22,7 +22,7 @@ use crate::deploy::Deployer;
 use crate::faults::{Fault, Nemesis, Testbed};
 use crate::history::{Event, Recorder};
 use crate::load::{
-    Bulk, Deadlines, Follower, Guests, Load, Posts, Visitors, Watchers, keep_rotating,
+    Bulk, Deadlines, Follower, Guests, Load, Posts, Trials, Visitors, Watchers, keep_rotating,
 };
 use crate::workload::Mix;
 use crate::{Args, Report, features};
@@ -150,6 +150,7 @@ async fn harm(
     }
 }
 
+#[allow(clippy::too_many_lines, reason = "it is one line for each kind of load, at each stage")]
 async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Result<()> {
     let binary = args.binary.clone().map_or_else(std::env::current_exe, Ok)?;
     let testbed = start_unless_given(args, &binary, dir).await?;
@@ -167,6 +168,8 @@ async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Resu
     let watching = watchers.start(recorder);
     let guests = Guests::new(&urls, own.as_ref(), recorder).await?;
     let visitors = Visitors::new(&urls, own.as_ref(), recorder).await?;
+    let tried = args.has_trials().then_some(credentials);
+    let trials = Trials::new(&urls, tried, deployer, recorder).await?;
     let mut follower = Follower::new(args, &urls, credentials, [&binary, dir], load).await?;
     let mut copies = Copies::start(args, testbed.as_ref(), dir, recorder, seed).await?;
 
@@ -185,6 +188,7 @@ async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Resu
         never = posts.generate() => never,
         never = guests.generate() => never,
         never = visitors.generate() => never,
+        never = trials.generate(&urls) => never,
         never = keep_rotating(&urls, own.as_ref(), recorder) => never,
         never = follower.follow(recorder) => never,
     };
@@ -195,6 +199,7 @@ async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Resu
     recorder.note(bulk.drain().await).await;
     recorder.note(watchers.drain().await).await;
     drop(watching);
+    recorder.note(trials.check_count().await).await;
     // Before the restart too, since that may make a gap.
     recorder.note(follower.compare().await).await;
 

@@ -7,8 +7,10 @@ use std::path::PathBuf;
 use anyhow::Result;
 use leaseflow_client::{DeployOptions, Deployed};
 use leaseflow_protocol::membership::DeploymentId;
+use leaseflow_protocol::trial::{STOP_AFTER_DEFAULT, Trial, TrialOptions};
 use leaseflow_runtime::compile;
 
+use super::trial;
 use crate::output;
 use crate::remote::Remote;
 use crate::terminal::{printable, time};
@@ -17,6 +19,15 @@ use crate::terminal::{printable, time};
 pub(crate) struct Args {
     /// A TypeScript or JavaScript module that exports workflows.
     file: PathBuf,
+    /// Give it only this share of the runs, beside the current code. Where it fails, that runs instead.
+    #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u8).range(..=100))]
+    trial: Option<u8>,
+    /// In a trial, only compare it with the current code, and commit nothing that it does.
+    #[arg(long, requires = "trial")]
+    compare: bool,
+    /// Stop the trial after this many failures. [default: 10]
+    #[arg(long, value_name = "COUNT", requires = "trial")]
+    stop_after: Option<u64>,
     #[command(flatten)]
     guards: Guards,
     #[command(flatten)]
@@ -59,7 +70,18 @@ pub(crate) async fn run(args: Args) -> Result<()> {
     let bundle = compile(&args.file)?;
     let (code, options) = (bundle.encode().to_vec(), args.note.options(args.guards.allow_removing));
     let client = args.remote.connect().await?;
-    announce(&match args.guards.replaces.map(DeploymentId) {
+    let replaces = args.guards.replaces.map(DeploymentId);
+    if let Some(percent) = args.trial {
+        let DeployOptions { allow_removing, author, message, .. } = options;
+        let (compare, stop_after) = (args.compare, args.stop_after);
+        let options =
+            TrialOptions { percent, compare, stop_after, allow_removing, author, message };
+        let deployment = client.begin_trial(replaces, code, &options).await?.deployment;
+        let stop_after = stop_after.unwrap_or(STOP_AFTER_DEFAULT);
+        let trial = Trial { deployment, percent, compare, stop_after };
+        return Ok(writeln!(io::stdout(), "{}", trial::summary(&trial))?);
+    }
+    announce(&match replaces {
         Some(current) => client.deploy_over(current, code, &options).await?,
         None => client.deploy(code, &options).await?,
     })

@@ -81,7 +81,8 @@ pub(crate) async fn run(args: Args) -> Result<()> {
             for worker in overview.workers.iter().filter(|worker| worker.vitals.is_none()) {
                 eprintln!("{} did not answer; see its log", printable(&worker.name));
             }
-            let left_out = args.filter.count(&overview).saturating_sub(shown.len() as u64);
+            let aborted = shown.iter().filter(|failure| !failure.trial).count();
+            let left_out = args.filter.count(&overview).saturating_sub(aborted as u64);
             if left_out > 0 {
                 eprintln!(
                     "{left_out} more are left out; `leaseflow dead-letters` has all with ids"
@@ -98,8 +99,9 @@ pub(crate) async fn run(args: Args) -> Result<()> {
 fn describe(failure: &Failure) -> String {
     let Failure { unix_ms, id, workflow, deployment, code, message, .. } = failure;
     let id = id.as_ref().map_or("no id".to_owned(), |id| format!("id {id}"));
+    let kind = if failure.trial { "trial" } else { "deployment" };
     let mut lines = vec![
-        format!("{}  {workflow}  deployment {}  {id}", time(*unix_ms), deployment.0),
+        format!("{}  {workflow}  {kind} {}  {id}", time(*unix_ms), deployment.0),
         format!("  {code}: {message}"),
     ];
     lines.extend(failure.stack.iter().map(|frame| format!("    at {frame}")));

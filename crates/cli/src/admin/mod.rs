@@ -12,4 +12,5 @@ pub(crate) mod status;
 pub(crate) mod stores;
 pub(crate) mod tokens;
 pub(crate) mod topics;
+pub(crate) mod trial;
 pub(crate) mod upgrade;

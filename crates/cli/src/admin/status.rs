@@ -288,6 +288,9 @@ fn write_workers(out: &mut Formatter<'_>, status: &Status) -> fmt::Result {
         0 => writeln!(out, "Nothing is deployed.\n")?,
         number => writeln!(out, "Deployment {number}: {}\n", status.workflows.join(", "))?,
     }
+    if let Some(trial) = &status.view.trial {
+        writeln!(out, "Beside it, {}.\n", super::trial::summary(trial))?;
+    }
     if status.view.revision > 0 {
         writeln!(out, "Cluster version {}\n", status.view.version)?;
     }

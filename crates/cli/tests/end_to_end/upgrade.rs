@@ -93,6 +93,8 @@ impl Upgrading {
 
         let refusal = self.try_a_new_feature().await;
         assert!(refusal.message(409, "refused", "upgrade_pending").contains("upgrade finalize"));
+        let trial = ["deploy", crate::harness::WORKFLOWS, "--trial=5"];
+        self.api.command(&trial).fails_saying("upgrade finalize");
         let follow = [
             "standby",
             "follow",

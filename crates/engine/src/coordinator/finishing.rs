@@ -58,7 +58,9 @@ impl Coordinator {
                 end => {
                     // The keys that it wants may be named after its new `tx.now`.
                     let submission = &mut self.jobs[run.job].task.submission;
-                    if run.submission.now_ms() > submission.now_ms() {
+                    if run.submission.now_ms() > submission.now_ms()
+                        || run.submission.trial_misses > submission.trial_misses
+                    {
                         *submission = run.submission;
                     }
                     unfinished.push((run.job, end));

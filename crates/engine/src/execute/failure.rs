@@ -39,6 +39,7 @@ pub(super) fn record_if_failure(
         stack,
         traceparent,
         arguments: None,
+        trial: false,
     };
     if id.is_some() {
         let mut posting = Posting::new(submission.sender());

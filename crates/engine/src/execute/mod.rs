@@ -10,6 +10,7 @@
 //! | `neighbours`, `reconnaissance` | Finding the keys that they missed |
 //! | `dating` | When a run is given a later `tx.now` |
 //! | `perform` | What each kind of command does |
+//! | `trial` | Running new code in place of the current code, or beside it |
 //! | `api` | What a workflow's calls do, through the [layers](crate::layers) |
 //! | `direct`, `dry_run`, `failure`, `full_disks`, `quoted_ids` | The rarer cases of those |
 
@@ -27,6 +28,7 @@ mod reconnaissance;
 mod run;
 #[cfg(test)]
 mod tests;
+mod trial;
 
 pub(crate) use self::part::Carry;
 pub use self::part::{Executed, Part};

@@ -27,6 +27,7 @@ use super::neighbours::Neighbours;
 use super::perform::{passed_a_limit, perform};
 use super::reconnaissance::{Chain, reconnoitre, sequence_among};
 use super::run::{Run, RunEnd, answer_bytes};
+use super::trial::Trying;
 use crate::archive::Timing;
 use crate::command::Command;
 use crate::commit::Cutoff;
@@ -220,12 +221,20 @@ impl Part {
             let mut counters = Counters::new(run.escrow_owner, Some(&self.view));
             // Its keys keep changing, perhaps because it names them after a portion.
             counters.era = era.filter(|_| !run.reserves);
+            let mut trying = self.view.trial.as_ref().and_then(|it| Trying::of(it, run, runner));
             run.end = loop {
                 let mut transaction = Transaction::new(&mut self.cells, &indexes);
                 transaction.speculate(run.speculates, None);
                 transaction.explain(matches!(self.timing, Timing::Timed { .. }));
                 transaction.place_in(&self.outage, store_time);
-                let answer = perform(&run.submission, setting, &counters, &mut transaction, runner);
+                let answer = match &mut trying {
+                    None => perform(&run.submission, setting, &counters, &mut transaction, runner),
+                    Some(it) => match it.perform(run, setting, &counters, &mut transaction, runner)
+                    {
+                        Some(answer) => answer,
+                        None => continue,
+                    },
+                };
                 if answer.is_ok() && transaction.is_unproved {
                     counters.era = None;
                     continue;
@@ -247,7 +256,8 @@ impl Part {
                         {
                             break RunEnd::Answered(no);
                         }
-                        let code = || runner.deployment().unwrap_or(self.deployment);
+                        let tried = || trying.as_ref().and_then(|it| it.author());
+                        let code = || tried().or(runner.deployment()).unwrap_or(self.deployment);
                         journaled_bytes += transcribe(
                             run,
                             &answer,
@@ -263,7 +273,8 @@ impl Part {
                         if run.reserves {
                             transaction.notice_sequences(&run.submission.keys);
                         }
-                        let wants = transaction.wants();
+                        let mut wants = transaction.wants();
+                        trying.iter_mut().for_each(|it| it.add_wants(&mut wants));
                         match neighbours.supply(&wants, &self.cells, &indexes) {
                             // A watch hears only of the keys that were gathered for it.
                             Some(more) if !run.submission.command.is_watch() && goes_on() => {
@@ -274,6 +285,9 @@ impl Part {
                     }
                 }
             };
+            if let Some(trying) = trying {
+                trying.end(run, runner);
+            }
             let must_wait = match &run.end {
                 _ if run.has_passed_a_limit => true,
                 RunEnd::Answered(answer) => {

@@ -48,6 +48,7 @@ mod snapshots;
 mod split_values;
 mod standstills;
 mod timers;
+mod trials;
 mod watches;
 mod wide_reads;
 mod workflows;

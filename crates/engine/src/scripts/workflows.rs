@@ -3,7 +3,9 @@
 use leaseflow_protocol::collection::{Entry, Range, SortKey};
 use leaseflow_protocol::expiry::StoreTime;
 use leaseflow_protocol::limits::{VALUE_BYTES_CEILING, VALUE_BYTES_MAX};
+use leaseflow_protocol::membership::DeploymentId;
 use leaseflow_protocol::request::{Code, Outcome, Problem};
+use leaseflow_protocol::trial::{Finding, Findings};
 use leaseflow_protocol::workflow::{
     Deadline, Ending, Invocation, Runner, Schedule, Scheduled, SortedCall, Stop, Transaction,
 };
@@ -13,17 +15,22 @@ pub(super) const TTL_MS: u64 = 3_600_000;
 pub(super) const HOLD_MS: u64 = 5000;
 const TIMED: [&str; 5] = ["read_and_tell_time", "lend_until_undeclared", "hold", "remind", "start"];
 
+#[derive(Default)]
 pub(super) struct Workflows {
     pub are_deployed: bool,
     /// Without them, those that end in `_query` are workflows, as in an earlier deployment.
     pub has_queries: bool,
     pub runs: usize,
     pub store_time: StoreTime,
+    /// What it runs, whichever workflow is called.
+    pub instead: Option<&'static str>,
+    pub trial: Option<Box<Self>>,
+    pub findings: Findings,
 }
 
 impl Workflows {
     pub(super) fn deployed() -> Self {
-        Self { are_deployed: true, has_queries: true, runs: 0, store_time: StoreTime::default() }
+        Self { are_deployed: true, has_queries: true, ..Self::default() }
     }
 }
 
@@ -46,10 +53,22 @@ impl Runner for Workflows {
         self.store_time
     }
 
+    fn trial(&mut self, _: DeploymentId) -> Option<&mut dyn Runner> {
+        self.trial.as_deref_mut().map(|it| it as _)
+    }
+
+    fn can_try(&self, _: &str) -> bool {
+        true
+    }
+
+    fn tell_trial(&mut self, _: DeploymentId, workflow: &str, finding: Finding<'_>) {
+        self.findings.count(workflow, finding);
+    }
+
     fn run(&mut self, invocation: Invocation<'_>, transaction: &mut dyn Transaction) -> Ending {
         self.runs += 1;
         let keys: Vec<String> = serde_json::from_slice(invocation.arguments).unwrap();
-        let counts: Result<Vec<u64>, Stop> = match invocation.workflow {
+        let counts: Result<Vec<u64>, Stop> = match self.instead.unwrap_or(invocation.workflow) {
             _ if !self.are_deployed => return Ending::UnknownWorkflow,
             "picky" => return Ending::Refused(Problem::new(Code::InvalidArguments, "no")),
             "add" | "add_query" => keys.iter().map(|key| add(transaction, key)).collect(),
@@ -101,6 +120,7 @@ impl Runner for Workflows {
                 let bloat = |key| transaction.set(key, Some(count.clone().into())).map(|()| 1);
                 keys.iter().map(String::as_str).map(bloat).collect()
             }
+            "wander" => wander(transaction),
             "flood" => flood(transaction, &keys),
             "sprawl" => {
                 (0..).map(|number| transaction.set(&number.to_string(), None).map(|()| 0)).collect()
@@ -302,4 +322,10 @@ fn lend(transaction: &mut dyn Transaction, key: &str) -> Result<Option<u64>, Sto
 fn add_and_abort(transaction: &mut dyn Transaction, key: &str) -> Ending {
     let aborted = Outcome::Aborted { code: "no".into(), message: String::new() };
     add(transaction, key).map_or(Ending::Stopped, |_| Ending::Finished(aborted))
+}
+
+/// Misses one more key at each try.
+fn wander(transaction: &mut dyn Transaction) -> Result<Vec<u64>, Stop> {
+    let step = |number| transaction.add(&format!("step{number}"), 1).map(|_| 1);
+    (0..40).map(step).collect()
 }

@@ -14,6 +14,7 @@ use leaseflow_protocol::store::{
     Groups, JournalRequest, Layout, MetaRequest, RecordGroup, RecordRequest, Reply, Request, Shard,
     Unavailable,
 };
+use leaseflow_protocol::trial::Findings;
 use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::workflow::Secret;
 use leaseflow_protocol::{AfterImage, Id, Key, Record, Space, Tenure, Value};
@@ -63,6 +64,9 @@ pub(super) struct World {
     pub bearer: Option<Bearer>,
     /// A batch that is held is confirmed at once, under the same ticket.
     pub confirms: bool,
+    /// The workflow that an open trial runs in place of any other, once that is loaded.
+    pub trial_code: Option<&'static str>,
+    pub findings: Findings,
     store: MemoryStore,
     engines: Vec<Engine>,
     paused: Vec<usize>,
@@ -148,6 +152,8 @@ impl World {
             groups: Groups::unsplit(&layout),
             bearer: None,
             confirms: true,
+            trial_code: None,
+            findings: Findings::default(),
             engines: (0..3).map(|index| new_engine(index, &layout, &adjust)).collect(),
             store,
             paused: Vec::new(),
@@ -551,12 +557,16 @@ impl World {
                     let mut workflows = Workflows {
                         are_deployed: !self.lacks_code,
                         has_queries: self.has_queries,
-                        runs: 0,
                         store_time: self.store_time,
+                        trial: self.trial_code.map(|it| {
+                            Box::new(Workflows { instead: Some(it), ..Workflows::deployed() })
+                        }),
+                        ..Workflows::default()
                     };
                     let mut looks = 0..self.looks_in_time;
                     let executed = part.execute_while(&mut workflows, || looks.next().is_some());
                     self.runs_in_a_part_max = self.runs_in_a_part_max.max(workflows.runs);
+                    self.findings.add(workflows.findings);
                     let body = Body::Results(Rc::new(Some(executed).into()));
                     self.packets.push(Packet { worker, kind: Kind::Results, body });
                 }

@@ -146,6 +146,7 @@ impl Membership {
             tenures_begun: self.tenures_begun,
             suspects: self.suspects().iter().map(|state| state.member.tenure).collect(),
             deployment: self.deployment,
+            trial: None,
             snapshot,
             is_snapshot_open,
             id_window: self.horizon.window,

@@ -58,7 +58,7 @@ fn refused_status(code: Code) -> StatusCode {
         Code::Forbidden => StatusCode::FORBIDDEN,
         Code::IdReused => StatusCode::UNPROCESSABLE_ENTITY,
         Code::CursorExpired => StatusCode::GONE,
-        Code::UpgradePending => StatusCode::CONFLICT,
+        Code::UpgradePending | Code::TrialOpen => StatusCode::CONFLICT,
         Code::IdExpired => StatusCode::GONE,
         Code::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
         Code::UnknownWorkflow => StatusCode::NOT_FOUND,

@@ -42,7 +42,7 @@ impl Replay {
     ) -> Result<Vec<Reply>, Error> {
         let mut codes = Vec::new();
         for request in &mut requests {
-            if let MetaRequest::Deploy { code, .. } = request {
+            if let Some(code) = request.code_mut() {
                 let reference = Reference::to(code);
                 codes.push((reference.key, std::mem::replace(code, reference.encode())));
             }

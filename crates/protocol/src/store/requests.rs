@@ -15,6 +15,7 @@ use crate::membership::{
 };
 use crate::request::Problem;
 use crate::standby::StandbyRequest;
+use crate::trial::{TrialRequest, TrialStatus};
 use crate::version::ClusterVersion;
 use crate::{AfterImage, FencingToken, IdWindow, Key, PackedImages, Record, Space, Tenure, Value};
 
@@ -176,6 +177,8 @@ pub enum MetaRequest {
     /// From a record group that awaits tenures, and hears no store node of this zone. Gives up on
     /// the zone's tenures if they are silent too, and the other zones' are not. → [`Reply::Done`]
     ReportSilentZone(String),
+    /// About the trial.
+    Trial(Box<TrialRequest>),
 }
 
 impl Request {
@@ -219,11 +222,29 @@ impl MetaRequest {
                 ClusterVersion::NAMED_CHECKS
             }
             Self::ReportSilentZone(_) => ClusterVersion::SILENT_ZONES,
+            Self::Trial(_) => ClusterVersion::TRIALS,
             Self::NoteQueuesChecked => ClusterVersion::SALTS,
             Self::NoteNoQuotedIds => ClusterVersion::QUOTED_IDS,
             Self::RaiseVersionFloor { .. } => ClusterVersion::BASE,
             _ => ClusterVersion::UNVERSIONED,
         }
+    }
+
+    /// The code that it carries, if any.
+    pub fn code_mut(&mut self) -> Option<&mut Value> {
+        match self {
+            Self::Deploy { code, .. } => Some(code),
+            Self::Trial(request) => match &mut **request {
+                TrialRequest::Begin { code, .. } => Some(code),
+                _ => None,
+            },
+            _ => None,
+        }
+    }
+
+    /// Whether it or its reply may be large, so that renewals must not wait behind it.
+    pub fn is_bulky(&self) -> bool {
+        matches!(self, Self::Deploy { .. } | Self::Code(_) | Self::Trial(_))
     }
 
     /// The same, in the fewest bytes that `version` allows.
@@ -542,6 +563,8 @@ pub enum Reply {
         /// The logical clock that events' leases go by.
         uptime_ms: u64,
     },
+    /// The latest trial, if there has been one.
+    Trial(Option<Box<TrialStatus>>),
 }
 
 impl Reply {

@@ -52,6 +52,7 @@ pub(super) struct Setting {
 }
 
 /// What comes of applying a command.
+#[allow(clippy::large_enum_variant, reason = "a box would cost every entry an allocation")]
 pub(super) enum Effect {
     Answer(Answer),
     Unread(Query),

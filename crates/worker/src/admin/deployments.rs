@@ -11,51 +11,82 @@ use leaseflow_protocol::Value;
 use leaseflow_protocol::access::{TokenHash, wrong_or_revoked};
 use leaseflow_protocol::admin::Deployments;
 use leaseflow_protocol::load::REPLACED;
-use leaseflow_protocol::membership::{DeploymentId, Note};
+use leaseflow_protocol::membership::{DeploymentId, Note, View};
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request, Store};
+use leaseflow_protocol::trial::Trial;
 use leaseflow_runtime::{Bundle, Limits, LoadError, Sandbox};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use crate::admin::rollout::ROLLOUT_POLL_INTERVAL;
+use crate::admin::trials;
 use crate::inbox::{Deployment, Input};
 use crate::shell::{Shell, ask, misfit};
+use crate::threads::sandboxes::Sandboxes;
 
 const RELOAD_PAUSE: Duration = Duration::from_secs(1);
 
-/// Loads each deployment that a view names.
+/// Loads each deployment that a view names, and each trial. One task does both, so that no trial
+/// can be loaded after the deployment that ended it.
 pub(crate) async fn follow(shell: Arc<Shell>) {
-    let mut standing = shell.standing.subscribe();
+    let (mut standing, mut tried) = (shell.standing.subscribe(), DeploymentId(0));
     loop {
         let serving = shell.deployment.borrow().id;
-        let newer = standing.wait_for(|standing| standing.view.deployment > serving).await;
-        let id = newer.map(|standing| standing.view.deployment).expect("the shell has the sender");
-        match load(&shell, id).await {
-            Ok(workflows) => {
-                tracing::info!("serving deployment {}: {}", id.0, workflows.join(", "));
-                shell.deployment.send_replace(Deployment { id, workflows });
-                shell.tell_engine(Input::Deployed(id));
-            }
-            Err(reason) => {
-                tracing::error!("cannot serve deployment {}, and will try again: {reason}", id.0);
-                sleep(RELOAD_PAUSE).await;
-            }
+        let is_untried = |trial: &Trial| trial.deployment > tried.max(serving);
+        let has_news = |view: &View| {
+            view.deployment > serving || view.trial.as_deref().is_some_and(is_untried)
+        };
+        let newer = standing.wait_for(|standing| has_news(&standing.view)).await;
+        let view = newer.map(|standing| standing.view.clone()).expect("the shell has the sender");
+        let trial = view.trial.as_deref().filter(|_| view.deployment <= serving);
+        let id = trial.map_or(view.deployment, |trial| trial.deployment);
+        let loaded = match trial.cloned() {
+            Some(trial) => serve_trial(&shell, trial).await.map(|()| tried = id),
+            None => serve(&shell, id).await,
+        };
+        if let Err(reason) = loaded {
+            tracing::error!("cannot serve deployment {}, and will try again: {reason}", id.0);
+            sleep(RELOAD_PAUSE).await;
         }
     }
 }
 
-async fn load(shell: &Shell, id: DeploymentId) -> Result<Vec<String>, String> {
+async fn serve(shell: &Shell, id: DeploymentId) -> Result<(), String> {
+    let (log_console, traces) = (shell.config.log_console, shell.config.traces);
+    let switch = move |it: &Sandboxes, bundle: &Bundle| it.switch(id, bundle, log_console, traces);
+    let workflows = load(shell, id, switch).await?;
+    tracing::info!("serving deployment {}: {}", id.0, workflows.join(", "));
+    shell.deployment.send_replace(Deployment { id, workflows });
+    shell.tell_engine(Input::Deployed(id));
+    Ok(())
+}
+
+async fn serve_trial(shell: &Arc<Shell>, trial: Trial) -> Result<(), String> {
+    let (id, log_console, traces) =
+        (trial.deployment, shell.config.log_console, shell.config.traces);
+    let add =
+        move |it: &Sandboxes, bundle: &Bundle| it.add_trial(trial, bundle, log_console, traces);
+    let tally = load(shell, id, add).await?;
+    tracing::info!("loaded trial {}", id.0);
+    shell.tasks.spawn(trials::keep_reporting(shell.clone(), tally));
+    Ok(())
+}
+
+async fn load<T: Send + 'static>(
+    shell: &Shell,
+    id: DeploymentId,
+    install: impl FnOnce(&Sandboxes, &Bundle) -> Result<T, LoadError> + Send + 'static,
+) -> Result<T, String> {
     let Reply::Code(Some(code)) = shell.ask_store(Request::Meta(MetaRequest::Code(id))).await
     else {
         return Err("the store no longer has its code".to_owned());
     };
     let sandboxes = shell.sandboxes.clone();
-    let (log_console, traces) = (shell.config.log_console, shell.config.traces);
     off_the_runtime(move || {
         let bundle = Bundle::decode(&code).map_err(|error| error.to_string())?;
-        sandboxes.switch(id, &bundle, log_console, traces).map_err(|error| error.to_string())
+        install(&sandboxes, &bundle).map_err(|error| error.to_string())
     })
     .await
 }
@@ -132,11 +163,16 @@ pub(crate) async fn publish(
         Reply::Revoked => return Err(wrong_or_revoked()),
         _ => return Err(misfit()),
     };
+    await_served(shell, id).await.map(|()| Some(id))
+}
+
+/// Waits until every worker serves `id` or something newer.
+pub(crate) async fn await_served(shell: &Shell, id: DeploymentId) -> Result<(), Problem> {
     // One that has been given up on can still commit, on the old code, until it is sealed.
     while shell.current_view().await?.members.iter().any(|member| member.serving < id) {
         sleep(ROLLOUT_POLL_INTERVAL).await;
     }
-    Ok(Some(id))
+    Ok(())
 }
 
 pub(crate) async fn list(shell: &Shell) -> Result<Deployments, Problem> {
@@ -148,14 +184,24 @@ pub(crate) async fn list(shell: &Shell) -> Result<Deployments, Problem> {
     }
 }
 
-/// The code of an earlier deployment, to publish again.
+/// The code of a deployment that has been current, to publish again.
+pub(crate) async fn earlier_code(shell: &Shell, id: DeploymentId) -> Result<Value, Problem> {
+    // An open trial has a later number, and only its promotion may make it current.
+    let current = shell.current_view().await?.deployment;
+    if id > current { Err(no_code(id)) } else { code_of(&*shell.store, id).await }
+}
+
 pub(crate) async fn code_of(store: &dyn Store, id: DeploymentId) -> Result<Value, Problem> {
     let Reply::Code(code) = ask(store, Request::Meta(MetaRequest::Code(id))).await else {
         return Err(misfit());
     };
+    code.ok_or_else(|| no_code(id))
+}
+
+fn no_code(id: DeploymentId) -> Problem {
     let advice = "see `leaseflow deployments` for those that it has";
     let message = format!("the store has no code for deployment {}; {advice}", id.0);
-    code.ok_or_else(|| Problem::new(Code::BadRequest, message))
+    Problem::new(Code::BadRequest, message)
 }
 
 pub(crate) async fn off_the_runtime<T: Send + 'static>(

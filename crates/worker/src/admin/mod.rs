@@ -5,4 +5,5 @@ pub(crate) mod expired_tokens;
 pub(crate) mod id_window;
 pub(crate) mod overview;
 pub(crate) mod rollout;
+pub(crate) mod trials;
 pub(crate) mod upgrade;

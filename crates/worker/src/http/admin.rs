@@ -35,12 +35,12 @@ use crate::reads::{listing, records};
 
 /// The store keeps the notes of a thousand deployments in memory.
 const NOTE_BYTES_MAX: usize = 256;
-const SETTING_BYTES_MAX: usize = 4 << 10;
-const CODE_IS_LATE: &str = "this worker has not loaded the current deployment, so it cannot tell \
+pub(super) const SETTING_BYTES_MAX: usize = 4 << 10;
+pub(super) const CODE_IS_LATE: &str = "this worker has not loaded the current deployment, so it cannot tell \
                             what would be removed, and nothing was deployed; see its log, and ask \
                             another worker or pass --allow-removing";
 
-type Reply<T> = Result<Json<T>, Failure>;
+pub(super) type Reply<T> = Result<Json<T>, Failure>;
 
 pub(super) async fn deploy(call: Call, body: Body) -> Reply<Deployed> {
     let (code, _reservation) = call.read(body, DEPLOYMENT_BYTES_MAX).await?;
@@ -60,8 +60,7 @@ pub(super) async fn roll_back(call: Call, body: Body) -> Reply<Deployed> {
     let reason = if options.message.is_empty() { "" } else { ": " };
     let message = format!("rollback to {number}{reason}{}", options.message);
     let permit = call.acquire(&call.shell.limits.trial_loads).await?;
-    let code =
-        call.ask(deployments::code_of(call.shell.store.as_ref(), DeploymentId(number))).await?;
+    let code = call.ask(deployments::earlier_code(&call.shell, DeploymentId(number))).await?;
     let options = DeployOptions { was_accepted: true, message, ..options };
     switch_to(&call, code, options, permit).await
 }
@@ -77,9 +76,13 @@ async fn switch_to(
     let seen = call.number(REPLACES_HEADER)?.map(DeploymentId);
     call.confirm_afresh().await?;
     let workflows = deployments::try_out(code.clone(), limits, permit).await?;
-    let [author, message] = [options.author, options.message]
-        .map(|text| text[..text.floor_char_boundary(NOTE_BYTES_MAX)].to_owned());
-    let note = Note { author, message, token: call.caller.rights().token_name().map(String::from) };
+    // A rollback or a restore must not wait for a trial, and so stops it.
+    if !options.was_accepted
+        && let Some(open) = call.ask(call.shell.current_view()).await?.trial
+    {
+        return Err(open.refusal().into());
+    }
+    let note = note_of(call, options.author, options.message);
     let by = call.caller.token();
     let late = "the deployment has not reached every worker yet; see the status for who is behind";
     loop {
@@ -104,6 +107,12 @@ async fn switch_to(
     let message = "another deployment was made meanwhile, so this one was not; see \
                    `leaseflow deployments` for what it would have undone";
     Err(malformed(message).into())
+}
+
+pub(super) fn note_of(call: &Call, author: String, message: String) -> Note {
+    let [author, message] =
+        [author, message].map(|text| text[..text.floor_char_boundary(NOTE_BYTES_MAX)].to_owned());
+    Note { author, message, token: call.caller.rights().token_name().map(String::from) }
 }
 
 pub(super) async fn deployments(call: Call) -> Reply<Deployments> {

@@ -282,7 +282,7 @@ impl Call {
     ) -> Result<T, Failure> {
         self.confirm_afresh().await?;
         self.within(if_late, work).await.map_err(|problem| match problem.code {
-            Code::BadRequest | Code::UpgradePending => Failure::Refused(problem),
+            Code::BadRequest | Code::UpgradePending | Code::TrialOpen => Failure::Refused(problem),
             _ => Failure::Unknown(problem),
         })
     }

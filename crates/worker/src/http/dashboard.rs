@@ -33,6 +33,7 @@ const FILES: &[(&str, &str)] = files![
     "parts.js",
     "runs.js",
     "text.js",
+    "trial.js",
     "pages/deployments.js",
     "pages/failures.js",
     "pages/history.js",

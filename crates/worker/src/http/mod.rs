@@ -27,6 +27,7 @@ mod spelling;
 mod streams;
 mod target;
 mod topics;
+mod trials;
 
 use std::io;
 use std::pin::pin;
@@ -207,6 +208,11 @@ fn router(shell: Arc<Shell>) -> Router {
         .route(leaseflow_protocol::batch::PATH, get(batch::upgrade).post(operations::posted))
         .route("/v1/deployments", get(admin::deployments).post(admin::deploy))
         .route("/v1/deployments/{number}/rollback", post(admin::roll_back))
+        .route("/v1/trial", get(trials::status))
+        .route("/v1/trials", post(trials::begin))
+        .route("/v1/trials/{number}", put(trials::set))
+        .route("/v1/trials/{number}/promote", post(trials::promote))
+        .route("/v1/trials/{number}/stop", post(trials::stop))
         .route("/v1/export", get(export::export))
         .route("/v1/dead-letters", get(export::dead_letters))
         .route("/v1/backup", get(export::backup))

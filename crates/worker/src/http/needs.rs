@@ -57,6 +57,8 @@ pub(super) fn of<'a>(head: &Parts, path: &'a str) -> Option<Need<'a>> {
             Need::Monitor
         }
         "/v1/deployments" | "/v1/deployments/{number}/rollback" => Need::Deploy,
+        "/v1/trial" if only_reads => Need::Monitor,
+        route if route.starts_with("/v1/trials") => Need::Deploy,
         _ => Need::Admin,
     })
 }

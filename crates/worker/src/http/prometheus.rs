@@ -38,6 +38,7 @@ pub(super) async fn metrics(call: Call) -> Response {
     register_worker(ours, shell, report);
     register_workflows(ours, &report.tally.counts());
     register_traces(ours, &shell.sandboxes.trace_stats());
+    register_trial(ours, shell);
     register_latencies(ours, &report.tally);
     register_hot_keys(ours, &report.hot_keys);
     shell.queued.lock().iter().for_each(|backlog| register_backlog(ours, backlog));
@@ -140,6 +141,20 @@ fn register_traces(registry: &mut Registry, workflows: &[TraceStats]) {
     let differences: u64 = workflows.iter().map(|it| it.differences).sum();
     let help = "Times that a trace of this deployment was not as the interpreter";
     registry.register("trace_differences", help, ConstCounter::new(differences));
+}
+
+fn register_trial(registry: &mut Registry, shell: &Shell) {
+    let (registry, totals) =
+        (registry.sub_registry_with_prefix("trial"), &shell.sandboxes.trial_totals);
+    let trial = shell.standing.borrow().view.trial.clone();
+    let (number, percent) =
+        trial.map_or((0, 0), |it| (it.deployment.0 as i64, i64::from(it.percent)));
+    registry.register("deployment", "The open trial's number, or 0", ConstGauge::new(number));
+    registry.register("percent", "Its share of the runs", ConstGauge::new(percent));
+    registry.register("runs", "Runs of trials' code here", totals.runs.clone());
+    registry.register("failures", "Those that failed", totals.failures.clone());
+    let help = "Those that differed from the current code's";
+    registry.register("differences", help, totals.differences.clone());
 }
 
 fn register_latencies(registry: &mut Registry, tally: &Tally) {

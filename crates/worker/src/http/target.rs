@@ -82,6 +82,7 @@ fn known_parameters(method: &Method, call: &str) -> Option<&'static [&'static st
     match call {
         "keys" | "export" | "changes" => None,
         _ if call.starts_with("deployments") && method == Method::POST => None,
+        _ if call.starts_with("trials") && method == Method::POST => None,
         "archive" if method == Method::DELETE => Some(&["revision", "abandonStandby"]),
         "by-name/history" => Some(&["name", "since_unix_ms", "until_unix_ms", "after", "limit"]),
         "by-name/past" => Some(&["name", "at_unix_ms"]),

@@ -35,6 +35,7 @@ impl Failures {
             id = failure.id,
             workflow = failure.workflow,
             deployment = failure.deployment.0,
+            trial = failure.trial.then_some(true),
             code = failure.code,
             error = failure.message,
             stack = failure.stack.join(" < "),

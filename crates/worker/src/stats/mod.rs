@@ -5,3 +5,4 @@ pub(crate) mod metrics;
 pub(crate) mod sample;
 pub(crate) mod tally;
 pub(crate) mod timing;
+pub(crate) mod trial;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{mem, panic, thread};
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use leaseflow_engine::Queues;
 use leaseflow_protocol::Key;
 use leaseflow_protocol::expiry::StoreTime;
@@ -16,6 +16,7 @@ use leaseflow_protocol::failure::{FAILURE_CODES, Failure};
 use leaseflow_protocol::membership::DeploymentId;
 use leaseflow_protocol::request::Outcome;
 use leaseflow_protocol::traces::TraceStats;
+use leaseflow_protocol::trial::{Finding, Trial};
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Transaction};
 use leaseflow_runtime::{
     Bundle, Console, KeyPatterns, Limits, LoadError, Sandbox, Traces, Tracing,
@@ -25,6 +26,7 @@ use parking_lot::{Mutex, MutexGuard};
 use crate::clock::{steady_ms, unix_ms};
 use crate::config::TraceMode;
 use crate::stats::failures::Failures;
+use crate::stats::trial::{TrialTally, TrialTotals};
 
 /// A `keys` that takes this long and gives nothing has run into a limit.
 const RUNAWAY_TIME: Duration = Duration::from_millis(50);
@@ -39,6 +41,9 @@ pub(crate) struct Sandboxes {
     pub(crate) failures: Arc<Failures>,
     /// Those of the code that is being served.
     traces: Mutex<Option<Traces>>,
+    /// Those of a trial's.
+    trial_traces: Mutex<Option<Traces>>,
+    pub(crate) trial_totals: Arc<TrialTotals>,
 }
 
 impl Sandboxes {
@@ -46,7 +51,9 @@ impl Sandboxes {
         let failures = Arc::<Failures>::default();
         let one = |_| Mutex::new(Loaded::nothing(failures.clone(), queues.clone()));
         let empty = |count| (0..count).map(one).collect();
-        Self { shared: empty(shared), executors: empty(executors), failures, traces: None.into() }
+        let (shared, executors) = (empty(shared), empty(executors));
+        let (traces, trial_traces, trial_totals) = Default::default();
+        Self { shared, executors, failures, traces, trial_traces, trial_totals }
     }
 
     pub(crate) fn trace_stats(&self) -> Vec<TraceStats> {
@@ -66,7 +73,7 @@ impl Sandboxes {
         self.executors[index].lock()
     }
 
-    /// Switches every sandbox to `bundle`, or none, and names its workflows. Blocks.
+    /// Switches every sandbox to `bundle`, or none, and names its workflows. That ends any trial. Blocks.
     pub(crate) fn switch(
         &self,
         deployment: DeploymentId,
@@ -74,14 +81,7 @@ impl Sandboxes {
         log_console: bool,
         mode: TraceMode,
     ) -> Result<Vec<String>, LoadError> {
-        let load = || {
-            let console: Console = Box::new(|line| tracing::info!(target: "workflow", "{line}"));
-            Sandbox::load_with_console(
-                bundle,
-                Limits::default().once_accepted(),
-                log_console.then_some(console),
-            )
-        };
+        let load = || load(bundle, log_console);
         let slots = self.shared.iter().chain(&self.executors);
         let mut sandboxes = load_at_once(slots.clone().count(), load)?;
         let traces = trace(&mut sandboxes, mode);
@@ -91,11 +91,51 @@ impl Sandboxes {
             let _old = {
                 let mut loaded = slot.lock();
                 loaded.deployment = deployment;
-                loaded.code.replace((sandbox, KeyPatterns::new(bundle)))
+                (loaded.code.replace((sandbox, KeyPatterns::new(bundle))), loaded.trial.take())
             };
         }
+        let _old = self.trial_traces.lock().take();
         Ok(workflows)
     }
+
+    /// Gives every executor a second sandbox, or none. No other thread needs one, since the
+    /// current code declares each run's keys. Blocks.
+    pub(crate) fn add_trial(
+        &self,
+        trial: Trial,
+        bundle: &Bundle,
+        log_console: bool,
+        mode: TraceMode,
+    ) -> Result<Arc<TrialTally>, LoadError> {
+        let (deployment, count) = (trial.deployment, self.executors.len());
+        let mut sandboxes = load_at_once(count, || load(bundle, log_console))?;
+        *self.trial_traces.lock() = trace(&mut sandboxes, mode);
+        let tally = Arc::new(TrialTally::new(trial, count, self.trial_totals.clone()));
+        for (executor, (slot, sandbox)) in self.executors.iter().zip(sandboxes).enumerate() {
+            let mut current = slot.lock();
+            let served = current.code.iter().flat_map(|(sandbox, _)| sandbox.workflows());
+            let theirs = sandbox.workflows();
+            let is_alike = |name: &String| {
+                theirs.binary_search(name).is_ok()
+                    && sandbox.is_query(name) == current.is_query(name)
+            };
+            let workflows = served.filter(is_alike).collect();
+            let runner = Loaded {
+                code: Some((sandbox, KeyPatterns::new(bundle))),
+                deployment,
+                ..Loaded::nothing(current.failures.clone(), current.queues.clone())
+            };
+            let tally = tally.clone();
+            current.trial = Some(Box::new(Tried { runner, workflows, tally, executor }));
+        }
+        Ok(tally)
+    }
+}
+
+fn load(bundle: &Bundle, log_console: bool) -> Result<Sandbox, LoadError> {
+    let console: Console = Box::new(|line| tracing::info!(target: "workflow", "{line}"));
+    let limits = Limits::default().once_accepted();
+    Sandbox::load_with_console(bundle, limits, log_console.then_some(console))
 }
 
 /// Loads on up to half of the cores. The rest go on serving the old code.
@@ -136,12 +176,22 @@ pub(crate) struct Loaded {
     deployment: DeploymentId,
     failures: Arc<Failures>,
     queues: Arc<Queues>,
+    trial: Option<Box<Tried>>,
+}
+
+/// A trial's code, at one executor.
+struct Tried {
+    runner: Loaded,
+    /// Those that both versions have, as the same kind.
+    workflows: HashSet<String>,
+    tally: Arc<TrialTally>,
+    executor: usize,
 }
 
 impl Loaded {
     fn nothing(failures: Arc<Failures>, queues: Arc<Queues>) -> Self {
         let (banned_until, deployment) = Default::default();
-        Self { code: None, banned_until, deployment, failures, queues }
+        Self { code: None, banned_until, deployment, failures, queues, trial: None }
     }
 }
 
@@ -190,6 +240,24 @@ impl Runner for Loaded {
 
     fn report(&mut self, failure: Failure) {
         self.failures.record(&failure);
+    }
+
+    fn trial(&mut self, trial: DeploymentId) -> Option<&mut dyn Runner> {
+        let Tried { runner, tally, .. } = self.trial.as_deref_mut()?;
+        (runner.deployment == trial && !tally.has_failed()).then_some(runner)
+    }
+
+    fn can_try(&self, workflow: &str) -> bool {
+        self.trial.as_ref().is_some_and(|tried| tried.workflows.contains(workflow))
+    }
+
+    fn tell_trial(&mut self, trial: DeploymentId, workflow: &str, finding: Finding<'_>) {
+        if let Finding::Failed(failure) = &finding {
+            self.failures.record(failure);
+        }
+        if let Some(tried) = self.trial.as_ref().filter(|it| it.runner.deployment == trial) {
+            tried.tally.count(tried.executor, workflow, finding);
+        }
     }
 }
 

@@ -15,6 +15,7 @@ pub(crate) use self::mix::{Manner, Mix, Task};
 
 pub(crate) const SOURCE: &str = include_str!("workflows.ts");
 pub(crate) const WATCHED_SOURCE: &str = include_str!("watched.ts");
+pub(crate) const TRIED_SOURCE: &str = include_str!("tried.ts");
 
 /// The keys that most jobs fight over, and whose holder faults aim at.
 pub(crate) const HOT_KEYS: [&str; 2] = ["hot/0", "hot/1"];

@@ -108,6 +108,33 @@ async fn a_planned_switch_loses_nothing_though_the_standbys_nodes_die_and_wake_l
 }
 
 #[tokio::test]
+async fn a_standby_takes_a_trials_commits_and_not_its_code() {
+    let place = Place::new().await;
+    let (old, new) = tokio::join!(Site::up(&place, "old", 1, 1), Site::up(&place, "new", 1, 1));
+    for (version, flags) in [(1, &[][..]), (2, &["--trial=100"])] {
+        let source = format!(
+            "import {{ workflow }} from 'leaseflow';
+             export const mark = workflow({{ run: (tx, key) => tx.put(key, {version}) }});"
+        );
+        let file = place.write("marks.ts", &source);
+        beside(&old.api, &[&["deploy", &file], flags].concat()).await.succeeds();
+    }
+    let url = url_in(&place);
+    beside(&old.api, &["archive", "start", &url]).await.succeeds();
+    beside(&new.api, &["standby", "follow", &url]).await.succeeds();
+    new.catch_up().await;
+    old.api.run("mark", json!("before")).await.result();
+    beside(&new.api, &["standby", "promote"]).await.succeeds();
+    new.api.run("mark", json!("after")).await.result();
+    assert_eq!(
+        [new.api.get("before").await, new.api.get("after").await],
+        [2, 1].map(|it| Some(json!(it)))
+    );
+    let lines = lines_of(&old.api, &["changes"]).await;
+    assert!(lines.iter().any(|line| line["workflow"] == "mark" && line["deployment"] == 2));
+}
+
+#[tokio::test]
 async fn one_standby_takes_the_place_of_a_primary_that_is_killed_whole_with_all_that_was_archived()
 {
     let place = Place::new().await;

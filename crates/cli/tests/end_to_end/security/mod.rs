@@ -11,6 +11,7 @@ mod restoring;
 mod sign_on;
 mod standby;
 mod tokens;
+mod trials;
 
 use std::fs;
 

@@ -25,7 +25,7 @@ use leaseflow_net::fan_out::all_or_first_error;
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::admin::KeyPage;
 use leaseflow_protocol::store::{
-    JournalRequest, MetaRequest, PendingReply, RecordRequest, Reply, Request, Shard, Unavailable,
+    JournalRequest, PendingReply, RecordRequest, Reply, Request, Shard, Unavailable,
 };
 use tokio::runtime::Handle;
 use tokio::time::sleep;
@@ -84,9 +84,7 @@ impl Router {
 
     /// Sends `command` now.
     pub(crate) fn ask(&self, group: Group, command: &Command) -> Pending<Outcome> {
-        if let Command::Serve(Request::Meta(MetaRequest::Code(_) | MetaRequest::Deploy { .. })) =
-            command
-        {
+        if matches!(command, Command::Serve(Request::Meta(request)) if request.is_bulky()) {
             let session = self.code_session.get_or_init(|| self.open(group, true));
             return session.call(command).unwrap_or_else(|refusal| future::err(refusal).boxed());
         }
