@@ -10,7 +10,7 @@ The mistake was to make the caller prove freshness. A commit already proves that
 
 ## The design
 
-A revocation returns once every tenure has enforced the new list or is sealed, as a deploy does. That is rule 17 of [the architecture](../docs/internals/architecture.md#revoking-a-token).
+A revocation returns once every tenure has enforced the new list or is sealed, as a deploy does. That is rule 17 of [the architecture](../docs/internals/engine.md#revoking-a-token).
 
 | Question | Options | Chosen, and why |
 |---|---|---|

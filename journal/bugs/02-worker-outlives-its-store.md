@@ -16,7 +16,7 @@ begun, with after-images above whatever their records would now grant, and recor
 
 ## Fix
 
-[Rules 15 and 16](../../docs/internals/architecture.md#a-store-that-goes-back).
+[Rules 15 and 16](../../docs/internals/store.md#a-store-that-goes-back).
 
 - **An incarnation** names one unbroken history. Ours is in the placement map. It is drawn at a founder's first start, and before a group goes on
   without a node, or from a majority of disks that no marker vouches for, which may all be old copies. Every node that is not given up on has it

@@ -6,7 +6,7 @@ After `cluster up` with three store nodes, the workers often logged "the store i
 
 ## Cause
 
-Each founder draws an [incarnation](../../docs/internals/architecture.md#a-store-that-goes-back), and the latest wins. A worker that had met an earlier founder rightly started afresh. Only the warning was false.
+Each founder draws an [incarnation](../../docs/internals/store.md#a-store-that-goes-back), and the latest wins. A worker that had met an earlier founder rightly started afresh. Only the warning was false.
 
 ## Fix
 

@@ -30,7 +30,7 @@
 //! | `health` | Who is sick: another worker, a record group, or this worker's way to the store |
 //! | `recovery`, `membership` | Other tenures' journals, and our own heartbeats. They outlast a tenure. |
 //!
-//! Comments cite the safety rules by their numbers in `docs/internals/architecture.md`.
+//! Comments cite the safety rules by their numbers in `docs/internals`.
 
 mod action;
 mod admission;
