@@ -135,3 +135,15 @@ We also tried asking for no proof of addition once a part has read a key whole. 
 - **Flat profiles are what profile-guided optimization is for.** Whether `make optimized` helps now was not measured.
 
 Sample at a rate that is far from the beats. At 999 Hz, `perf` put 56% of an engine's time in one kernel function, where in other runs `/proc` gave the whole kernel 3 to 5%.
+
+## Two rules for hot keys that stay apart
+
+`skewed` ran at 200,000 a second, six times for each program, on a host that took up to 26% of the CPU. Neither rule was kept. `78974d91` has both as switches.
+
+| Program | Runs that still moved keys at the end | Commit |
+|---|---|---|
+| As it is | 2 | |
+| A key stays with hotter keys | 4 | `2a700dc0` |
+| A key that is often borrowed is given for good | 1 | `fc5b0d2d` |
+
+One against two in six shows no gain, and the second rule has not met the simulator.
