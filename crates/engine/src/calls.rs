@@ -39,9 +39,15 @@ impl Pace {
         calls: usize,
         in_flight: usize,
     ) -> bool {
-        let prompt = if self.interval_ms > 0 { PACED_CALLS_MAX } else { PROMPT_CALLS_MAX };
+        let prompt = if self.interval_ms > 0 { PACED_CALLS_MAX } else { leaseflow_protocol::lab!("PROMPT").map_or(PROMPT_CALLS_MAX, |it| it as usize) };
+        let shares = leaseflow_protocol::lab!("SHARES").map_or(SHARES, |it| it as usize);
         now_ms >= self.next_beat_ms
-            && (calls < prompt || waiting >= calls * calls && waiting * SHARES >= in_flight)
+            && (calls < prompt || waiting >= calls * calls && waiting * shares >= in_flight)
+    }
+
+    /// The same, with no wait for the beat.
+    pub(crate) fn off_beat(self) -> Self {
+        Self { next_beat_ms: 0, ..self }
     }
 
     /// Calls have just left, so the next wait for the beat.

@@ -93,6 +93,13 @@ impl Record {
         self.extras.0.as_ref().map_or(&[], |rare| &rare.sharers)
     }
 
+    /// Whether it has no holder, and is small enough to ride with a claim of other keys.
+    #[inline]
+    pub fn is_small_release(&self) -> bool {
+        const VALUE_BYTES_MAX: usize = 256;
+        self.holder.is_none() && self.extras.0.is_none() && self.value_bytes() <= VALUE_BYTES_MAX
+    }
+
     /// Replaces the [sharers](Self::sharers).
     pub fn set_sharers(&mut self, sharers: Box<[Tenure]>) {
         self.extras.change(|rare| rare.sharers = sharers);

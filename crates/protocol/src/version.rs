@@ -71,6 +71,8 @@ impl ClusterVersion {
     /// A tenure names its zone, and a [silent zone](crate::store::MetaRequest::ReportSilentZone)
     /// is expired in one step.
     pub const SILENT_ZONES: Self = Self(26);
+    /// In a crowd, a claim also brings the releases of other keys.
+    pub const RIDING_RELEASES: Self = Self(26);
     /// A listing asks every worker for a cutoff, before it leaves an expired key out.
     pub const CUTOFFS: Self = Self(26);
     /// A key that has just expired holds a [tombstone](crate::expiry::tombstone).

@@ -135,6 +135,10 @@ impl<'a, S: Subject> Workload<'a, S> {
 async fn watch(testbed: &impl Subject, load: &Load) -> Result<(Vec<Reading>, ThreadWatch)> {
     let measured = load.traffic.plan.measured();
     let progress = progress("warming up", measured.end as u64);
+    if let Ok(path) = std::env::var("LAB_FILE") {
+        let left = load.start + Duration::from_secs(measured.start as u64) - Instant::now();
+        std::fs::write(path, (std::time::UNIX_EPOCH.elapsed()? + left).as_micros().to_string())?;
+    }
     let mut meter = testbed.meter()?;
     let (mut readings, mut committed_before) = (Vec::new(), 0);
     let mut threads = ThreadWatch::default();

@@ -263,7 +263,7 @@ impl Journal {
 
     /// The next append to send, if the pipeline has room.
     pub(crate) fn poll(&mut self, pace: Pace, now_ms: u64) -> Option<(Append, JournalRequest)> {
-        if self.sent >= self.in_flight_max || !self.backoff.allows(now_ms) {
+        if self.sent >= leaseflow_protocol::lab!("APPENDS").map_or(self.in_flight_max, |it| it as usize) || !self.backoff.allows(now_ms) {
             return None;
         }
         let in_flight = self.closed.iter().map(|entry| entry.waiters.len());

@@ -246,14 +246,18 @@ impl Coordinator {
         });
         cx.commit.flush_due(now_ms);
         cx.stats.add(Counter::RecordsCarried, cx.commit.carry_if_due(&cx.groups));
-        while let Some((append, request)) = cx.commit.journal.poll(cx.pace, now_ms) {
+        let has_claimed = actions.len() > earlier;
+        let one = leaseflow_protocol::lab!("ONE").unwrap_or(0);
+        let is_free = one == 1 || one == 2 && self.scheduler.is_idle();
+        let pace = if is_free { cx.pace.off_beat() } else { cx.pace };
+        while let Some((append, request)) = cx.commit.journal.poll(pace, now_ms) {
             cx.stats.count(Counter::Appends);
             if let JournalRequest::Append { entry, .. } = &request {
                 cx.stats.add(Counter::AppendBytes, entry.len());
             }
             actions.push(call(OwnPurpose::Append(append), Request::Journal(tenure, request)));
         }
-        if actions.len() > earlier {
+        if has_claimed || one == 0 && actions.len() > earlier {
             cx.pace.record_calls(now_ms);
         }
         while let Some((id, request)) = cx.commit.write_back.poll(now_ms) {

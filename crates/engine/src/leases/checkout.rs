@@ -270,6 +270,9 @@ impl Leases {
         }
         if is_done_with {
             self.release(cx, cell.line);
+            if space == Space::User && !is_newborn {
+                self.announce_release(cx, cell.line);
+            }
             self.forget_if_done(cx, cell.line);
         }
     }

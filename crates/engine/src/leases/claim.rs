@@ -7,10 +7,11 @@ use std::collections::BTreeSet;
 use std::iter;
 
 use leaseflow_protocol::store::{Claimed, RecordGroup, RecordRequest, Reply, Request, Unavailable};
+use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{AfterImage, Key, Stamp, prefetch};
 
 use super::claims::{ClaimCall, Wanted};
-use super::line::{AttemptState, Lease};
+use super::line::{AttemptState, Lease, Line};
 use super::table::Leases;
 use crate::admission::{Bounds, Party};
 use crate::calls::RETRY_PAUSE_MS;
@@ -39,8 +40,26 @@ impl Leases {
         let acquisition = self.acquisition(line);
         (acquisition.terms, acquisition.state, acquisition.hint) =
             (terms, AttemptState::Claiming, None);
-        let attempt = acquisition.attempt;
-        self.claims.push(cx.groups.group_of(&self.cache[line].key), (line, Some(attempt)));
+        let (attempt, known) = (acquisition.attempt, &acquisition.last_known);
+        let is_known_free = known.holder.is_none() && known.stamp() > Stamp::default();
+        let group = cx.groups.group_of(&self.cache[line].key);
+        self.claims.push(group, (line, Some(attempt)));
+        if is_known_free && leaseflow_protocol::lab!("URGENT").is_some() {
+            self.claims.hurry(group);
+        }
+    }
+
+    /// In a crowd, a key that was just used may well be wanted elsewhere before it is written back.
+    /// So its release rides with a claim of other keys (S11).
+    pub(super) fn announce_release(&mut self, cx: &Context, line: LineId) {
+        let Line { key, record, journaled_at, .. } = &self.cache[line];
+        if leaseflow_protocol::lab!("RIDE").is_some()
+            && cx.view.version >= ClusterVersion::RIDING_RELEASES
+            && record.is_small_release()
+        {
+            let image = AfterImage { key: key.clone(), record: record.clone() };
+            self.claims.push_release(cx.groups.group_of(key), *journaled_at, image);
+        }
     }
 
     pub(super) fn tick_claims(&mut self, cx: &Context) {
@@ -125,6 +144,9 @@ impl Leases {
         }
         cx.stats.add(Counter::Claims, keys.len());
         let call = (!batch.is_empty()).then(|| self.claims.open(group, batch, cx.now_ms))?;
+        let releases = self.claims.take_releases(group, cx.commit.journal.durable());
+        // A key that is claimed again brings its latest record, which an older one must not hide.
+        known.extend(releases.filter(|release| !keys.contains(&release.key)));
         Some((call, RecordRequest::claim(cx.tenure, keys, known)))
     }
 

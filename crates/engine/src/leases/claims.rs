@@ -4,8 +4,10 @@
 //! with a few calls of ours, further keys wait for company.
 
 use std::collections::VecDeque;
+use std::iter;
 
-use leaseflow_protocol::store::{Groups, RecordGroup};
+use leaseflow_protocol::AfterImage;
+use leaseflow_protocol::store::{Groups, RecordGroup, Sequence};
 
 use crate::admission::{Bounds, Room, Sent};
 use crate::calls::{Backoff, Pace};
@@ -15,6 +17,8 @@ use crate::ids::{Attempt, LineId};
 const CUT_OFF_MS: u64 = 2000;
 /// With nothing more to claim there, only time can end that belief.
 const CUT_OFF_MEMORY_MS: u64 = 30_000;
+/// For each group. The oldest are then left to their write-backs.
+const RELEASES_MAX: usize = 64;
 
 /// One key of a claim. It has no attempt's number if this is its first claim.
 pub(super) type Wanted = (LineId, Option<Attempt>);
@@ -38,9 +42,13 @@ struct OpenCall {
 struct Queue {
     unsent: VecDeque<Wanted>,
     unsent_since_ms: Option<u64>,
+    /// Whether its next call may leave off the beat.
+    is_hurried: bool,
     calls: VecDeque<OpenCall>,
     /// When those of `unsent` that have been in a failed call were first sent.
     failed_since_ms: Option<u64>,
+    /// To ride with its next call, each with the entry that has it. The oldest is first.
+    releases: VecDeque<(Sequence, AfterImage)>,
     keys_in_flight: usize,
     room: Room,
     backoff: Backoff,
@@ -113,6 +121,29 @@ impl Claims {
         self.queue(group).unsent.push_back(wanted);
     }
 
+    pub(super) fn push_release(&mut self, group: RecordGroup, entry: Sequence, image: AfterImage) {
+        let releases = &mut self.queue(group).releases;
+        if releases.len() >= RELEASES_MAX {
+            releases.pop_front();
+        }
+        releases.push_back((entry, image));
+    }
+
+    /// Only those that are durable (rule 5).
+    pub(super) fn take_releases(
+        &mut self,
+        group: RecordGroup,
+        durable: Sequence,
+    ) -> impl Iterator<Item = AfterImage> {
+        let releases = &mut self.queue(group).releases;
+        iter::from_fn(move || Some(releases.pop_front_if(|(entry, _)| *entry <= durable)?.1))
+    }
+
+    /// For a key that its last holder has just said is free. Its job has waited for one beat already.
+    pub(super) fn hurry(&mut self, group: RecordGroup) {
+        self.queue(group).is_hurried = true;
+    }
+
     /// How many keys a call to `group` may take now, which is none if it should wait.
     pub(super) fn due(
         &mut self,
@@ -121,6 +152,7 @@ impl Claims {
         pace: Pace,
         now_ms: u64,
     ) -> usize {
+        let pace = if self.queue(group).is_hurried { pace.off_beat() } else { pace };
         // With no room, no more will come to join them.
         let is_full = !self.has_room(group) && pace.next_beat_ms(now_ms).is_none();
         let Queue { unsent, unsent_since_ms, calls, keys_in_flight, backoff, .. } =
@@ -147,6 +179,7 @@ impl Claims {
         let queue = self.queue(group);
         queue.backoff.take_turn(now_ms);
         queue.keys_in_flight += batch.len();
+        queue.is_hurried = false;
         let since_ms = queue.failed_since_ms.take().unwrap_or(now_ms);
         let at_ms = queue.unsent_since_ms.take().unwrap_or(now_ms);
         let sent = Sent { at_ms, unanswered: queue.keys_in_flight };

@@ -31,7 +31,7 @@ impl Leases {
         let cached = &self.cache[line];
         let is_safe = self.is_durable(cx, line) && cached.is_token_journaled;
         is_safe
-            && cx.config.releases_early
+            && cx.config.releases_early && leaseflow_protocol::lab!("NOEARLY").is_none()
             && cached.is_idle()
             && cached.record.extras == Extras::default()
             && cx.placement.hottest(iter::once(&cached.key)).is_none()

@@ -53,7 +53,7 @@ impl Experience {
     }
 
     fn samples(&self, key: &Key, now_ms: u64) -> bool {
-        let one_in = (self.unwanted.uses_per_second(now_ms) / SAMPLES_PER_SECOND_MAX) as u64;
+        let one_in = (self.unwanted.uses_per_second(now_ms) / leaseflow_protocol::lab!("SAMPLES").map_or(SAMPLES_PER_SECOND_MAX, |it| it as f32)) as u64;
         // A power of two, so that a smaller sample is a part of a larger one.
         (key.stable_hash() >> 24).is_multiple_of(one_in.max(SAMPLED_ONE_IN).next_power_of_two())
     }
@@ -106,6 +106,9 @@ impl Retention {
             // Keys that are made in bulk, like receipts, are seldom touched again.
             self.births.add(1.0, now_ms);
             return self.births.uses_per_second(now_ms) < self.births_per_second_max;
+        }
+        if leaseflow_protocol::lab!("NOKEEP").is_some() {
+            return false;
         }
         self.roles[usize::from(role.0)].keeps(key, now_ms)
     }

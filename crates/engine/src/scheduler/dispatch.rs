@@ -86,6 +86,10 @@ impl Scheduler {
         self.has_news = true;
     }
 
+    pub(crate) fn is_idle(&self) -> bool {
+        self.executors.iter().all(|executor| executor.parts() == 0)
+    }
+
     pub(crate) fn virtual_time(&self) -> u64 {
         self.virtual_time
     }

@@ -21,6 +21,7 @@ use leaseflow_protocol::store::{Claimed, RecordRequest, bounded};
 use leaseflow_protocol::{AfterImage, FencingToken, Index, Key, Lines, Record, Tenure};
 use serde::{Deserialize, Serialize};
 
+use super::releases::Releases;
 use super::{Directive, LeaderEpoch, Loaded, Records};
 use crate::Sink;
 
@@ -65,7 +66,8 @@ pub struct Claim {
     /// What it wants.
     #[serde(deserialize_with = "bounded")]
     pub keys: Vec<Key>,
-    /// Durable after-images of those keys that may not have been written back yet.
+    /// Durable after-images that may not have been written back yet: of those keys, and releases
+    /// of others (S11).
     #[serde(deserialize_with = "bounded")]
     pub known: Vec<AfterImage>,
 }
@@ -115,6 +117,7 @@ pub struct Grants {
     is_draining: bool,
     /// The grants before this number are persisted without delay.
     hastened_end: u64,
+    releases: Releases,
 }
 
 #[derive(Clone, Debug)]
@@ -153,6 +156,7 @@ impl Grants {
             mark: Mark::default(),
             is_draining: false,
             hastened_end: 0,
+            releases: Releases::default(),
         }
     }
 
@@ -173,14 +177,16 @@ impl Grants {
         let taker = *taker;
         assert_eq!(keys.len(), rows.len(), "every key has a row");
         assert_eq!(records.epoch, self.epoch, "a table outlived its epoch");
-        let known_by_key: BTreeMap<_, _> =
-            known.iter().map(|image| (&image.key, &image.record)).collect();
+        let mut known_by_key: BTreeMap<_, _> =
+            known.iter().map(|image| (&image.key, image)).collect();
         let refusal = self.refusal(records, taker);
         let mut answers = Vec::with_capacity(keys.len());
         for (key, row) in keys.iter().zip(rows) {
             let stored = row.filter(|record| !records.is_obsolete(key, record));
+            let brought = known_by_key.get(key).map(|image| &image.record);
+            let last_known = brought.into_iter().chain(self.releases.get(key));
             let (newest, is_soft) =
-                self.newest(records, key, stored, known_by_key.get(key).copied());
+                self.newest(records, key, stored, last_known.max_by_key(|it| it.stamp()));
             answers.push(match (newest.holder, &refusal) {
                 (Some(holder), _) if holder == taker => SoftAnswer::NeedsLog,
                 (Some(holder), _) if is_soft => {
@@ -191,6 +197,8 @@ impl Grants {
                 (None, None) => self.grant(records, taker, key, newest, now_ms),
             });
         }
+        keys.iter().for_each(|key| _ = known_by_key.remove(key));
+        known_by_key.into_values().for_each(|image| self.releases.insert(image));
         if refusal.is_none() {
             self.clients.insert(taker, Client { claimed_ms: now_ms, grants_end: self.next() });
         } else if let Some(client) = self.clients.get_mut(&taker) {

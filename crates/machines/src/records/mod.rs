@@ -20,6 +20,7 @@
 
 pub(crate) mod grants;
 mod reads;
+mod releases;
 pub(crate) mod resend_queue;
 
 use std::collections::BTreeSet;

@@ -128,6 +128,7 @@ impl Driver {
         let shell = self.shell.clone();
         let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
 
+        let (mut is_forced, mut aligned) = (false, None);
         loop {
             // Replies that were read just now reach the inbox by way of the network's task.
             requeue().await;
@@ -136,7 +137,13 @@ impl Driver {
                 biased;
                 _ = self.inbox.recv_many(&mut self.inputs, usize::MAX) => {}
                 () = &mut timer => {}
-                () = async {}, if has_inline_work => {}
+                () = async {}, if has_inline_work || is_forced => {}
+            }
+            if mem::replace(&mut aligned, leaseflow_protocol::lab!("ALIGN")) != aligned {
+                let wall_us = std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64;
+                let ahead_us = wall_us - self.origin.elapsed().as_micros() as u64;
+                let ahead_us = if aligned.is_some() { ahead_us } else { rand::random() };
+                self.origin -= Duration::from_micros(ahead_us % 12_000);
             }
             let load = self.load();
             self.pacing.begin_turn(Instant::now(), load);
@@ -167,7 +174,16 @@ impl Driver {
             if timer.deadline() != due {
                 timer.as_mut().reset(due);
             }
-            let pause = self.pacing.pause(Instant::now());
+            let mut pause = self.pacing.pause(Instant::now());
+            is_forced = false;
+            if let Some(grid_us) = leaseflow_protocol::lab!("GRID")
+                && self.pacing.is_steady()
+                && shell.store.call_interval_ms() > 0
+            {
+                let now_us = self.origin.elapsed().as_micros() as u64;
+                pause = Duration::from_micros(grid_us - now_us % grid_us);
+                is_forced = true;
+            }
             if !pause.is_zero() && !self.has_inline_work() {
                 // The thread itself sleeps, so that no socket can wake it.
                 thread::sleep(pause);

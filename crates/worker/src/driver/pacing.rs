@@ -53,9 +53,9 @@ impl Pacing {
             self.per_second = self.arrivals as f32 / window.as_secs_f32();
             (self.window_began, self.arrivals) = (now, 0);
         }
-        let share = if load.feeds_executors { 0.0 } else { self.per_second / FULL_RATE };
+        let share = if load.feeds_executors { 0.0 } else { self.per_second / leaseflow_protocol::lab!("FULL").map_or(FULL_RATE, |it| it as f32) };
         let by_requests = INTERVAL_PER_REQUEST * load.in_flight as u32;
-        let by_beat = by_requests.min(USUAL_INTERVAL) * (1 + 2 * load.call_interval_ms as u32);
+        let by_beat = by_requests.min(leaseflow_protocol::lab!("USUAL").map_or(USUAL_INTERVAL, Duration::from_micros)) * (1 + 2 * leaseflow_protocol::lab!("TURNBEAT").unwrap_or(load.call_interval_ms) as u32);
         let by_rate = by_requests.min(INTERVAL_MAX.mul_f32(share.min(1.0)));
         (self.turn_began, self.interval) = (now, by_beat.max(by_rate));
     }
@@ -63,6 +63,10 @@ impl Pacing {
     /// How long to sleep, for the next turn to begin on time.
     pub(crate) fn pause(&self, now: Instant) -> Duration {
         (self.turn_began + self.interval).saturating_duration_since(now + TIMER_SLACK)
+    }
+
+    pub(crate) fn is_steady(&self) -> bool {
+        self.per_second >= 500.0
     }
 
     /// For intake threads, which a request waits for twice.

@@ -126,6 +126,8 @@ struct Moment {
     worker_cores: f64,
     store_cores: f64,
     resident_bytes: f64,
+    appends: f64,
+    stages_ms: Stages,
 }
 
 impl Figures {
@@ -182,6 +184,8 @@ impl Moment {
             local_share: change.local_share(),
             store_calls: change[Metric::StoreCalls],
             claims: change[Metric::Claims],
+            appends: change[Metric::Appends],
+            stages_ms: Stages::new(change),
             worker_cores: change[Metric::WorkerCpuSeconds],
             store_cores: change[Metric::StoreCpuSeconds],
             resident_bytes: stretch.readings[second + 1][Metric::ResidentBytes],

@@ -233,7 +233,10 @@ impl Router {
         owners: Vec<Group>,
         detours: u64,
     ) -> PendingReply {
-        let groups: Vec<Group> = owners.iter().copied().sorted().dedup().collect();
+        // No group is called only for the releases that ride with a claim.
+        let count = if let RecordRequest::Claim { keys, .. } = request { keys.len() } else { 0 };
+        let called = if count > 0 { &owners[..count] } else { &owners };
+        let groups: Vec<Group> = called.iter().copied().sorted().dedup().collect();
         let send_part = |&group: &Group| {
             let part = part_of(request, owners.iter().map(|owner| *owner == group));
             self.send_to(group, Request::Records(shard, part), detours)

@@ -166,7 +166,7 @@ impl State {
 impl Detector {
     /// The longest that any node asks for. Zero unless the store is crowded.
     pub(crate) fn call_interval_ms(&self) -> u64 {
-        self.call_interval_ms.load(Ordering::Relaxed)
+        leaseflow_protocol::lab!("BEAT").unwrap_or(self.call_interval_ms.load(Ordering::Relaxed))
     }
 
     fn end_round(&self, is_node: bool) {

@@ -53,7 +53,7 @@ impl Router {
     /// The clients of a node that is passed over spread over the others in their zone.
     fn gateway(&self, state: &mut State, claim: &Claim) -> Option<NodeIndex> {
         let (State { links, gateway, .. }, detector) = (state, &self.directory.detector);
-        if detector.call_interval_ms() == 0 {
+        if detector.call_interval_ms() == 0 || leaseflow_protocol::lab!("DIRECT").is_some() {
             return None;
         }
         let is_fit = |node: &NodeIndex| links[node].is_up && detector.is_calm(*node);
@@ -256,6 +256,11 @@ impl End {
 
     fn next_beat(&self) -> Option<Instant> {
         let first = self.router.upgrade()?.links.state.lock().first_beat?;
+        match leaseflow_protocol::lab!("GW") {
+            Some(0) => return None,
+            Some(_) => return Some(Instant::now() + Duration::from_micros(1)),
+            None => {}
+        }
         let (now_ms, detector) = (first.elapsed().as_millis() as u64, &self.directory.detector);
         let beat_ms = (now_ms + 1).checked_next_multiple_of(detector.call_interval_ms())?;
         Some(first + Duration::from_millis(beat_ms))
