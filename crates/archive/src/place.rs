@@ -140,6 +140,23 @@ impl Place {
     }
 
     pub(crate) async fn put(self: Arc<Self>, path: Path, bytes: Vec<u8>) -> Result<(), Error> {
+        if let Some(root) = self.folder.as_ref().filter(|_| leaseflow_net::lab::get(0) > 0 && bytes.len() > 100_000) {
+            let file = root.join(path.as_ref());
+            if file.parent().unwrap().exists() {
+                return self.threads.compute(move || {
+                    let staged = format!("{}#{}", file.display(), std::process::id());
+                    let mut out = fs::File::create(&staged).unwrap();
+                    for piece in bytes.chunks(leaseflow_net::lab::or(0, 256) as usize * 1024) {
+                        io::Write::write_all(&mut out, piece).unwrap();
+                        let began = std::time::Instant::now();
+                        out.sync_data().unwrap();
+                        std::thread::sleep(began.elapsed() * leaseflow_net::lab::get(1));
+                    }
+                    fs::rename(staged, &file).unwrap();
+                    fs::File::open(file.parent().unwrap()).unwrap().sync_all().unwrap();
+                }).await;
+            }
+        }
         let seconds_at = |rate| SILENCE_MAX.as_secs() + bytes.len() as u64 / rate;
         let first = seconds_at(FIRST_BYTES_PER_SECOND).min(FIRST_SECONDS_MAX);
         let seconds =

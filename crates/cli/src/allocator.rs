@@ -31,7 +31,7 @@ pub(crate) fn purge_in_background() {
         mi_option_set(PURGE_DELAY, ENDLESS_DELAY_MS);
         loop {
             thread::sleep(PURGE_INTERVAL);
-            mi_collect(true);
+            if leaseflow_net::lab::get(14) == 0 { mi_collect(true); }
         }
     };
     if mi_option_get(PURGE_DELAY) == USUAL_DELAY_MS {

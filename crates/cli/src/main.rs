@@ -145,7 +145,10 @@ impl Command {
         let mut builder = runtime::Builder::new_multi_thread();
         match self {
             // This is the network's thread. The worker starts its others itself.
-            Self::Worker(_) => builder = runtime::Builder::new_current_thread(),
+            Self::Worker(_) => {
+                builder = runtime::Builder::new_current_thread();
+                builder.on_thread_park(|| if leaseflow_net::lab::get(9) > 0 { thread::sleep(std::time::Duration::from_micros(leaseflow_net::lab::get(9).into())) });
+            }
             // These put load on a cluster, and may need every core for it.
             Self::Bench(_) | Self::Verify(_) => {}
             _ => _ = builder.worker_threads(2),

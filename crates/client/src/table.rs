@@ -86,7 +86,7 @@ impl Table {
     /// Whether the unsent requests, if any, are too few beside those in flight to be worth a write.
     pub(crate) fn can_gather(&self) -> bool {
         let in_flight = self.waiting.len().saturating_sub(self.unsent.len() + self.watches);
-        self.unsent.len() * IN_FLIGHT_PER_UNSENT_MIN <= in_flight
+        leaseflow_net::lab::get(8) == 0 && self.unsent.len() * IN_FLIGHT_PER_UNSENT_MIN <= in_flight
             && self.operations.len() < GATHERED_BYTES_MAX
     }
 

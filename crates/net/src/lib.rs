@@ -7,6 +7,7 @@
 
 pub mod access;
 pub mod fan_out;
+pub mod lab;
 pub mod lines;
 pub mod names;
 pub mod scheduling;

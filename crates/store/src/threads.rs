@@ -32,6 +32,7 @@ pub fn spawn<T: Send + 'static>(
 
 /// Several of these waste less than one with several threads, which keep waking each other.
 pub fn runtime_of_one_thread(name: &'static str, helpers_max: usize) -> io::Result<Runtime> {
+    let switch = match name { "journals-raft" => 12, "store-claims" => 13, _ => 0 };
     let is_first = AtomicBool::new(true);
     let name = move || if is_first.swap(false, Ordering::Relaxed) { name } else { "store-table" };
     let runtime = runtime::Builder::new_multi_thread()
@@ -39,6 +40,10 @@ pub fn runtime_of_one_thread(name: &'static str, helpers_max: usize) -> io::Resu
         .max_blocking_threads(helpers_max)
         .thread_keep_alive(Duration::MAX)
         .thread_name_fn(move || name().into())
+        .on_thread_park(move || {
+            let us = match switch { 0 => 0, it => leaseflow_net::lab::get(it) };
+            if us > 0 { thread::sleep(Duration::from_micros(us.into())) }
+        })
         .enable_all()
         .build()?;
     // Tokio gives its own loop to whichever thread asks first, so there must be no other until then.

@@ -140,6 +140,7 @@ async fn watch(testbed: &impl Subject, load: &Load) -> Result<(Vec<Reading>, Thr
     let mut threads = ThreadWatch::default();
     for second in 0..=measured.end {
         sleep_until_second(load.start, second).await;
+        leaseflow_net::lab::enter(second);
         let committed = load.committed.load(Relaxed);
         let phase = if second < measured.start { "warming up" } else { "measuring" };
         progress

@@ -81,6 +81,7 @@ struct Driver {
     standing: Standing,
     /// What the store's client showed at the last turn.
     journal_progress: u64,
+    lab: Option<io::BufWriter<std::fs::File>>,
 }
 
 impl Driver {
@@ -119,6 +120,7 @@ impl Driver {
             slow_log: SlowLog::default(),
             standing: Standing::default(),
             journal_progress: 0,
+            lab: std::env::var("LAB").ok().map(|it| io::BufWriter::new(std::fs::File::create(format!("{it}.{}", std::process::id())).unwrap())),
             shell,
         })
     }
@@ -331,6 +333,10 @@ impl Driver {
                     let (_, responder, _) = &mut self.requests[ticket.0 as usize];
                     let wait = now.saturating_duration_since(responder.received);
                     let timing = Timing::new(wait, stages);
+                    if let Some(out) = &mut self.lab {
+                        let row = [leaseflow_net::lab::get(63), wait.as_micros() as u32, stages.gather_us, stages.run_us, stages.commit_us];
+                        io::Write::write_all(out, row.map(u32::to_le_bytes).as_flattened()).ok();
+                    }
                     _ = responder.timing.take().map(|asker| asker.send(timing));
                     if shell.config.slow_ms.is_some_and(|ms| wait > Duration::from_millis(ms)) {
                         self.slow_log.record(submission.command(), timing);

@@ -53,7 +53,7 @@ impl<'a> Intake<'a> {
 
     pub(crate) fn submit(&mut self, command: Command, responder: Responder) {
         let admitted = self.shell.quotas.lock().take(&command);
-        let is_timed = responder.timing.is_some() || self.shell.config.slow_ms.is_some();
+        let is_timed = responder.timing.is_some() || self.shell.config.slow_ms.is_some() || rand::random::<u8>() < 8;
         let submission = admitted.and_then(|()| {
             prepare(command, responder.timeout_ms, self.now_unix_ms, &mut *self.sandbox)
                 .map(|submission| {

@@ -57,7 +57,7 @@ impl Pacing {
         let by_requests = INTERVAL_PER_REQUEST * load.in_flight as u32;
         let by_beat = by_requests.min(USUAL_INTERVAL) * (1 + 2 * load.call_interval_ms as u32);
         let by_rate = by_requests.min(INTERVAL_MAX.mul_f32(share.min(1.0)));
-        (self.turn_began, self.interval) = (now, by_beat.max(by_rate));
+        (self.turn_began, self.interval) = (now, by_beat.max(by_rate * leaseflow_net::lab::or(2, 100) / 100));
     }
 
     /// How long to sleep, for the next turn to begin on time.

@@ -174,8 +174,8 @@ impl Policy {
                 (cores - self.mean_cores) * window.div_duration_f32(INLINE_MEMORY).min(1.0);
             let are_busy = [
                 cores > ENGINE_CORES_MAX || self.mean_cores > INLINE_CORES_MAX,
-                intake > INTAKE_CORES_MAX,
-                engine + runs > ENGINE_CORES_MAX && runs > HANDOVER_SHARE * engine,
+                intake > INTAKE_CORES_MAX * leaseflow_net::lab::or(10, 100) as f32 / 100.0,
+                engine + runs > ENGINE_CORES_MAX && runs > HANDOVER_SHARE * engine * leaseflow_net::lab::or(11, 100) as f32 / 100.0,
             ];
             for (until, _) in self.until.iter_mut().zip(are_busy).filter(|(_, is_busy)| *is_busy) {
                 *until = (now + BUSY_HOLD).max(*until);

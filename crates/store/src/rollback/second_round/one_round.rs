@@ -17,7 +17,7 @@ use crate::shape::Tier;
 
 /// How long an answer waits for the last voter before it begins a second round.
 fn patience(tier: Tier) -> Duration {
-    Duration::from_millis(if tier == Tier::Journals { 1 } else { 10 })
+    Duration::from_millis(if tier == Tier::Journals { leaseflow_net::lab::or(6, 1).into() } else { 10 })
 }
 
 impl Peers {
@@ -44,7 +44,7 @@ impl Peers {
             }
         };
         let twice = async {
-            if !round.is_expected() {
+            if !round.is_expected() || leaseflow_net::lab::get(6) > 0 {
                 sleep(patience(self.group.tier())).await;
             }
             round.hold(entry).await;

@@ -115,7 +115,7 @@ impl Output {
         &mut self,
         fill: impl FnOnce(&mut Vec<u8>) -> io::Result<()>,
     ) -> io::Result<u64> {
-        if self.pending.len() as u64 >= WRITE_BYTES_MAX {
+        if self.pending.len() as u64 >= u64::from(leaseflow_net::lab::or(7, WRITE_BYTES_MAX as u32 >> 10)) << 10 {
             self.write_pending()?;
         }
         let start = self.pending.len();
