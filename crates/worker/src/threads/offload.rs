@@ -173,7 +173,7 @@ impl Policy {
             self.mean_cores +=
                 (cores - self.mean_cores) * window.div_duration_f32(INLINE_MEMORY).min(1.0);
             let are_busy = [
-                cores > ENGINE_CORES_MAX || self.mean_cores > INLINE_CORES_MAX,
+                cores > ENGINE_CORES_MAX || self.mean_cores > INLINE_CORES_MAX * leaseflow_net::lab::or(15, 100) as f32 / 100.0,
                 intake > INTAKE_CORES_MAX * leaseflow_net::lab::or(10, 100) as f32 / 100.0,
                 engine + runs > ENGINE_CORES_MAX && runs > HANDOVER_SHARE * engine * leaseflow_net::lab::or(11, 100) as f32 / 100.0,
             ];
