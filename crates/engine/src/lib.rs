@@ -63,6 +63,10 @@ mod submission;
 mod transaction;
 mod watches;
 
+/// Throwaway.
+pub static LAB: [std::sync::atomic::AtomicU32; 4] = [const { std::sync::atomic::AtomicU32::new(0) }; 4];
+#[inline]
+pub(crate) fn lab(it: usize) -> u32 { LAB[it].load(std::sync::atomic::Ordering::Relaxed) }
 pub use action::{Action, Call};
 pub use admission::Quotas;
 pub use archive::{Upload, UploadId, UploadOutcome};

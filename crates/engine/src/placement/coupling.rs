@@ -14,7 +14,7 @@
 use leaseflow_protocol::Key;
 
 use super::directory::{Placement, Resident};
-use super::usage::Weight;
+use super::usage::{Terms, Weight};
 
 /// Each such run would wait a commit for its key, and hold up that key's other runs.
 const DENSE_SHARE_MIN: f32 = 1.0 / 16.0;
@@ -22,6 +22,11 @@ const DENSE_SHARE_MIN: f32 = 1.0 / 16.0;
 impl Resident {
     pub(super) fn is_dense(&self) -> bool {
         self.dense_uses > DENSE_SHARE_MIN * self.uses_here
+    }
+
+    pub(super) fn belongs_with(&self, borrower: Terms) -> bool {
+        crate::lab(1) > 0 && borrower.hottest.is_of_hot_key()
+            && self.lent_uses > 32.0 + self.uses_here * crate::lab(1) as f32 / 100.0
     }
 
     pub(super) fn is_coupled(&self) -> bool {

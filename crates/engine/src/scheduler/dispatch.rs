@@ -217,7 +217,7 @@ impl Scheduler {
     ) {
         let is_eligible = |job| self.runaways.is_suspect(&jobs[job].task.submission) == of_suspects;
         let jobs_max = self.jobs_within(BATCH_MS_MAX, cx);
-        let jobs_max = if self.is_parallel { jobs_max } else { jobs_max.min(SERIAL_JOBS_MAX) };
+        let jobs_max = if self.is_parallel { jobs_max } else { jobs_max.min(match crate::lab(2) { 0 => SERIAL_JOBS_MAX, it => it as usize }) };
         let mut batch =
             self.queue.choose(leases, Target::IdleExecutors, jobs_max, is_eligible, cx.now_ms);
         self.drop_stuck(cx, jobs, &mut batch);

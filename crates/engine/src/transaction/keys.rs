@@ -312,7 +312,7 @@ impl<'a> Transaction<'a> {
     /// Its key, if that is [crowded](Cell::is_crowded).
     #[inline]
     pub(crate) fn crowded(&self, PlainKey(place): &PlainKey) -> Option<&Key> {
-        self.cell(*place).filter(|cell| cell.is_crowded).map(|cell| &cell.key)
+        self.cell(*place).filter(|cell| cell.is_crowded && !(cell.counting.is_read && crate::lab(0) > 0)).map(|cell| &cell.key)
     }
 
     /// As [`Self::note_read_whole`].

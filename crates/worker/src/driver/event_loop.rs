@@ -217,6 +217,7 @@ impl Driver {
 
     fn take_turn(&mut self) {
         let now_ms = self.now_ms();
+        (0..4).for_each(|it| leaseflow_engine::LAB[it].store(leaseflow_net::lab::get(16 + it), std::sync::atomic::Ordering::Relaxed));
         self.update_standing();
         self.update_access();
         self.engine.set_call_interval(self.shell.store.call_interval_ms());
