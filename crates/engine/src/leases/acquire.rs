@@ -218,6 +218,8 @@ impl Leases {
         cached.heat.add(heat, cx.now_ms);
         if cached.contention().is_some_and(|it| it.lent_ms.is_none()) {
             cached.is_shared_cold = usage.is_none();
+        } else {
+            cx.placement.handle_return(&cached.key, heat);
         }
         if !cached.is_borrowed() {
             cx.placement.handle_arrival(&cached.key, usage, cx.now_ms);

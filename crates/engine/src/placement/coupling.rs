@@ -6,6 +6,7 @@
 //!
 //! Such a key is *coupled*: most of its workflows have a hot key that was last led by another, or wait for
 //! another worker's key. It is not shed for load, and goes to where its work comes from, however busy that is.
+//! If that is nowhere in particular, and a hotter key's work keeps borrowing it, it is given to that for good.
 //!
 //! The same test says whether a value is *dense*: whether its followers would be coupled if it were split,
 //! and so led them no more. A city of a few busy drivers and promos is. Whole, it keeps them all at one
@@ -14,14 +15,24 @@
 use leaseflow_protocol::Key;
 
 use super::directory::{Placement, Resident};
-use super::usage::Weight;
+use super::usage::{Terms, Weight};
 
 /// Each such run would wait a commit for its key, and hold up that key's other runs.
 const DENSE_SHARE_MIN: f32 = 1.0 / 16.0;
+/// A key is given to its borrowers once they use it this much, beside its home,
+const LENT_SHARE_MIN: f32 = 1.0 / 4.0;
+/// and by so many uses more, which is no chance.
+const LENT_USES_MIN: f32 = 32.0;
 
 impl Resident {
     pub(super) fn is_dense(&self) -> bool {
         self.dense_uses > DENSE_SHARE_MIN * self.uses_here
+    }
+
+    /// Whether it is so often wanted beside a hotter key that it would always be on loan.
+    pub(super) fn belongs_with(&self, borrower: Terms) -> bool {
+        borrower.hottest.is_of_hot_key()
+            && self.lent_uses > LENT_USES_MIN + LENT_SHARE_MIN * self.uses_here
     }
 
     pub(super) fn is_coupled(&self) -> bool {

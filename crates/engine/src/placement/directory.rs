@@ -72,6 +72,8 @@ pub(super) struct Resident {
     pub(super) dense_uses: f32,
     /// Those that a hotter key led.
     pub(super) following_uses: f32,
+    /// Its recent uses at the workers that borrowed it.
+    pub(super) lent_uses: f32,
 }
 
 pub(super) struct Route {
@@ -253,6 +255,7 @@ impl Placement {
                 coupled_uses: 0.0,
                 dense_uses: 0.0,
                 following_uses: 0.0,
+                lent_uses: 0.0,
             };
             self.residents.entry(key.clone()).or_insert(resident);
         }
@@ -301,6 +304,13 @@ impl Placement {
         }
     }
 
+    /// Notes that a key is back from a loan, during which it had so many uses.
+    pub(crate) fn handle_return(&mut self, key: &Key, uses: f32) {
+        if let Some(resident) = self.residents.get_mut(key) {
+            resident.lent_uses += uses;
+        }
+    }
+
     pub(crate) fn handle_notice(&mut self, from: Tenure, notice: Notice, now_ms: u64) {
         match notice {
             Notice::Routes(routes) => routes
@@ -325,7 +335,7 @@ impl Placement {
 
     pub(crate) fn decide(&self, key: &Key, asker: Tenure, terms: Terms) -> Disposition {
         let resident = self.residents.get(key).filter(|_| !terms.is_lender);
-        let Some(Resident { usage, invited, .. }) = resident else {
+        let Some(resident @ Resident { usage, invited, .. }) = resident else {
             return if terms.only_watches() {
                 Disposition::ReadLease
             } else if Weight::COLD > terms.hottest {
@@ -340,7 +350,9 @@ impl Placement {
             Disposition::Move
         } else if usage.weight().beats(self.tenure, terms.hottest, asker) {
             Disposition::Stay(usage.weight())
-        } else if usage.is_worth_returning(self.tenure) || usage.is_split() {
+        } else if usage.is_split()
+            || usage.is_worth_returning(self.tenure) && !resident.belongs_with(terms)
+        {
             Disposition::Lend
         } else {
             Disposition::Give

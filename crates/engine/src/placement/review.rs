@@ -27,6 +27,7 @@ impl Resident {
         (self.uses_here, self.coupled_uses) = (self.uses_here * factor, self.coupled_uses * factor);
         (self.following_uses, self.dense_uses) =
             (self.following_uses * factor, self.dense_uses * factor);
+        self.lent_uses *= factor;
         self.usage.decay(elapsed_ms)
     }
 

@@ -94,6 +94,20 @@ fn of_two_hot_keys_the_one_that_fewer_want_is_lent_and_comes_back() {
 }
 
 #[test]
+fn a_hot_key_is_given_to_a_hotter_ones_home_only_if_much_of_its_work_borrows_it() {
+    for (own_uses, home) in [(2, A), (15, B)] {
+        let mut world = World::with_hot_keys_staying();
+        drive(&mut world, 1, &[(A, &["global"]), (B, &["local"])]);
+        let global = [A, B, C].map(|worker| (worker, &["global"][..])).repeat(4);
+        let apart = [global, vec![(B, &["local"][..]); own_uses]].concat();
+        drive(&mut world, 1, &apart);
+        drive(&mut world, 3, &[&apart[..], &[(A, &["global", "local"])]].concat());
+        world.wait(100);
+        assert_eq!(["global", "local"].map(|key| world.holder(key)), [Some(A), Some(home)]);
+    }
+}
+
+#[test]
 fn whoever_wants_a_key_that_is_on_loan_is_sent_to_its_home() {
     let mut world = World::new();
     drive(&mut world, 1, &[(A, &["global"]), (B, &["local"])]);
