@@ -6,6 +6,7 @@
 //!
 //! Such a key is *coupled*: most of its workflows have a hot key that was last led by another, or wait for
 //! another worker's key. It is not shed for load, and goes to where its work comes from, however busy that is.
+//! But one that is *tied* to hotter keys stays with them, and moves only once they have.
 //!
 //! The same test says whether a value is *dense*: whether its followers would be coupled if it were split,
 //! and so led them no more. A city of a few busy drivers and promos is. Whole, it keeps them all at one
@@ -22,6 +23,12 @@ const DENSE_SHARE_MIN: f32 = 1.0 / 16.0;
 impl Resident {
     pub(super) fn is_dense(&self) -> bool {
         self.dense_uses > DENSE_SHARE_MIN * self.uses_here
+    }
+
+    /// Whether hotter keys here lead a third of its work. Anywhere else it would be on loan all the
+    /// time. Where that work enters is no guide, since clients may follow a route to its last home.
+    pub(super) fn is_tied(&self) -> bool {
+        3.0 * self.following_uses > self.uses_here
     }
 
     pub(super) fn is_coupled(&self) -> bool {

@@ -171,7 +171,8 @@ impl Placement {
             let is_coupled = resident.is_coupled();
             let welcomes =
                 |it: &Tenure| !view.has_ended(*it) && self.loads.welcomes(*it, is_coupled);
-            resident.invited = resident.usage.favourite(self.tenure).filter(welcomes);
+            let favourite = resident.usage.favourite(self.tenure).filter(|_| !resident.is_tied());
+            resident.invited = favourite.filter(welcomes);
             // The hottest key would only overload somebody else. It is the others that make way.
             if resident.invited.is_none() && rank > 0 && !is_coupled && self.loads.seeks_relief() {
                 let takers = self.loads.takers(rate, now_ms);

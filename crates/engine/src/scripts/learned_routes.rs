@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 
 use leaseflow_protocol::advice::Advice;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::world::World;
 use super::{A, B, C};
@@ -135,4 +136,36 @@ fn a_value_that_is_in_every_keys_name_does_not_send_all_work_to_one_worker() {
     client.drive_as(&mut world, "add_joined", 5, &traffic);
     client.drive_as(&mut world, "add_joined", 10, &traffic);
     assert_eq!(client.sent, [1600, 1800, 1600]);
+}
+
+/// Two different ranks by Zipf's law with exponent 1.5, and a worker.
+fn draw_transfer(accounts: usize, seed: u64) -> (usize, [usize; 2]) {
+    let mut draws = (0..).map(|number: u64| xxh3_64_with_seed(&number.to_le_bytes(), seed));
+    let worker = draws.next().unwrap() as usize % 3;
+    let weight_through = |rank| (0..=rank).map(|it| (it as f64 + 1.0).powf(-1.5)).sum::<f64>();
+    let mut ranks = draws.map(|bits| {
+        let weight = bits as f64 / u64::MAX as f64 * weight_through(accounts - 1);
+        (0..accounts).find(|rank| weight <= weight_through(*rank)).unwrap()
+    });
+    let from = ranks.next().unwrap();
+    (worker, [from, ranks.find(|to| *to != from).unwrap()])
+}
+
+#[test]
+fn hot_accounts_that_pay_each_other_stay_together_though_old_routes_lead_elsewhere() {
+    let names = Vec::from_iter((0..20).map(|rank| format!("account{rank:02}")));
+    let apart = [A, B, C].map(|worker| [names[worker].as_str()]);
+    for seed in 0..8_u64 {
+        let (mut world, mut client) = (World::new(), Client::default());
+        client.drive(&mut world, 2, &[A, B, C].map(|it| (it, &apart[it][..])).repeat(4));
+        let handoffs = [0, 1, 2, 3].map(|second: u64| {
+            let draw = |number: u64| draw_transfer(names.len(), seed << 32 | second << 16 | number);
+            let named = |(worker, ranks): (_, [usize; 2])| (worker, ranks.map(|it| &*names[it]));
+            let transfers = Vec::from_iter((0..100).map(draw).map(named));
+            let traffic = Vec::from_iter(transfers.iter().map(|(at, keys)| (*at, &keys[..])));
+            client.drive(&mut world, 1, &traffic);
+            world.count(Counter::Handoffs)
+        });
+        assert!(handoffs[3] - handoffs[0] < 100, "seed {seed}: {handoffs:?}");
+    }
 }
