@@ -449,3 +449,4 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [A leader truncated committed entries of a forked log, before the fork was found](r3-forked-log-is-truncated.md)
 - [What these fixes cost](r3-what-the-fixes-cost.md)
 - [A query was refused, though another copy paid under its id](r3-query-refused-though-its-id-paid.md)
+- [The feed gave nothing for a time that was no longer kept](r3-feed-until-a-pruned-time.md)

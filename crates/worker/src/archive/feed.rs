@@ -58,7 +58,11 @@ pub(super) fn if_on(archiving: Option<Archiving>) -> Result<Archiving, Problem> 
 
 /// The refusal of a time or a cursor that is before all of `kept`.
 pub(super) fn not_kept(kept: &[Kept]) -> Problem {
-    let earliest = spelled_time(kept.first().map_or_else(unix_ms, |oldest| oldest.first.1));
+    not_kept_before(kept.first().map_or_else(unix_ms, |oldest| oldest.first.1))
+}
+
+fn not_kept_before(earliest_ms: u64) -> Problem {
+    let earliest = spelled_time(earliest_ms);
     let message = format!("the archive does not go back that far; its earliest time is {earliest}");
     Problem::new(Code::CursorExpired, message)
 }
@@ -106,6 +110,9 @@ impl Reader {
             }
             None => loop {
                 match timeline_after(&archive, Timeline(0)).await? {
+                    Some((.., first_ms)) if times.until_ms < first_ms => {
+                        return Err(not_kept_before(first_ms));
+                    }
                     Some((timeline, start, _)) => break Cursor::after(timeline, start.first),
                     None => sleep(POLL_INTERVAL).await,
                 }

@@ -159,6 +159,7 @@ async fn a_gap_and_a_lost_segment_are_lines_and_a_time_that_is_not_kept_is_refus
     for (query, status, code) in [
         ("history/key?since_unix_ms=1", 410, "cursor_expired"),
         ("history/key?until_unix_ms=1", 410, "cursor_expired"),
+        ("changes?until_unix_ms=1", 410, "cursor_expired"),
         ("history/key?after=1-20000000000-0-0", 410, "cursor_expired"),
         ("history/key?since_unix_ms=2&until_unix_ms=1", 400, "bad_request"),
         ("history/key?after=x", 400, "bad_request"),

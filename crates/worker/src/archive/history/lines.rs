@@ -28,13 +28,16 @@ type Known = BTreeMap<Option<Value>, Option<Value>>;
 
 /// `steps` are all that the key has after the cut `before`, up to the last of them.
 pub(super) async fn of(before: &Past, key: &Key, steps: Vec<Step>) -> Result<Vec<Line>, Error> {
-    let mut known = match unless_lost(known_before(before, key, &steps).await)? {
-        Some(known) => known,
+    let (start, mut found) = match unless_lost(first_known(before, key, &steps).await)? {
+        Some(first) => first,
         // A folder that is not mounted lacks everything.
-        None => before.archive.identity().await.map(|_| Known::new())?,
+        None => before.archive.identity().await.map(|_| (0, Known::new()))?,
     };
-    let mut lines = Vec::new();
-    for Step { cursor, unix_ms, transaction, is_due } in steps {
+    let (mut lines, mut known) = (Vec::new(), Known::new());
+    for (place, Step { cursor, unix_ms, transaction, is_due }) in steps.into_iter().enumerate() {
+        if place == start {
+            known.append(&mut found);
+        }
         let edits = transaction.changes().filter(|(changed, _)| *changed == key);
         let changes = edits.filter_map(|(_, edit)| apply(&mut known, edit, is_due)).collect();
         if !is_due {
@@ -63,7 +66,23 @@ pub(super) async fn of(before: &Past, key: &Key, steps: Vec<Step>) -> Result<Vec
     Ok(lines)
 }
 
-async fn known_before(before: &Past, key: &Key, steps: &[Step]) -> Result<Known, Error> {
+/// The first step before whose cut some base is good, and what the key held then. What is added to a
+/// counter never shows its value, so without this a whole page would lack it.
+async fn first_known(before: &Past, key: &Key, steps: &[Step]) -> Result<(usize, Known), Error> {
+    let mut start = 0;
+    for of_cut in steps.chunk_by(|one, next| one.cursor.tick() == next.cursor.tick()) {
+        let cut = (before.cut.0, of_cut[0].cursor.tick().previous());
+        let past = Past { cut, ..before.clone() };
+        if let Some(known) = known_before(&past, key, &steps[start..]).await? {
+            return Ok((start, known));
+        }
+        start += of_cut.len();
+    }
+    Ok((0, Known::new()))
+}
+
+/// `None` if no base is good by then.
+async fn known_before(before: &Past, key: &Key, steps: &[Step]) -> Result<Option<Known>, Error> {
     let due = steps.iter().filter(|step| step.is_due);
     let changed =
         BTreeSet::from_iter(due.flat_map(|it| it.transaction.changes()).map(|it| match it.1 {
@@ -71,13 +90,13 @@ async fn known_before(before: &Past, key: &Key, steps: &[Step]) -> Result<Known,
             Edit::Set(_) | Edit::Add(_) => None,
         }));
     if changed.is_empty() {
-        return Ok(Known::new());
+        return Ok(Some(Known::new()));
     }
-    let Some(value) = before.value(key).await? else { return Ok(Known::new()) };
+    let Some(value) = before.value(key).await? else { return Ok(None) };
     let sort_keys = changed.into_iter().flatten().collect();
     let entries = before.entries((key, value.clone()), sort_keys).await?.unwrap_or_default();
     let entries = entries.into_iter().map(|(sort_key, value)| (Some(sort_key), value));
-    Ok(entries.chain([(None, value.filter(|value| !is_collection(value)))]).collect())
+    Ok(Some(entries.chain([(None, value.filter(|value| !is_collection(value)))]).collect()))
 }
 
 /// Gives the change only if it `is_shown`.

@@ -11,6 +11,7 @@ use leaseflow_protocol::time::{Tick, Timeline};
 use leaseflow_protocol::{Key, Value};
 
 /// One cut of an archive. Each read gives `None` if no base is good by then.
+#[derive(Clone)]
 pub(super) struct Past {
     pub archive: Archive,
     pub cut: (Timeline, Tick),
