@@ -6,4 +6,4 @@
 
 **The fix.** An end before the oldest cut is refused with `cursor_expired`, as a history's is. The test is a row in the history's table of bad times.
 
-**Beside it.** A history that began at the oldest cut looked the key up once for each page, before any base was good. A counter then had no values on that whole page. It is now looked up at the first cut that a base serves. That has no test of its own, since it needs a base that is slow to scan.
+**Beside it.** A history that began at the oldest cut looked the key up once for each page, before any base was good. A counter then had no values on that whole page. It is now looked up at the first cut that a base serves. A second independent check found the same, for entries and plain keys too.

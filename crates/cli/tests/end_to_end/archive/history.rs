@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use leaseflow_archive::feed::Cursor;
 use leaseflow_client::unix_ms;
@@ -119,6 +120,34 @@ async fn counters_and_entries_have_their_values_on_every_page() {
     assert_eq!(paged[..whole.len()], whole);
     let at = format!("--at={}", time(&whole[0]));
     beside(api, &["get", "rides", &at]).await.fails_saying("was a collection");
+}
+
+#[tokio::test]
+async fn a_page_that_begins_before_the_oldest_base_is_whole_has_values_from_then_on() {
+    let lab = Lab::new().await;
+    let api = &lab.api;
+    deploy_layers(api, &lab.place).await;
+    lab.archive(&["start", &lab.url, "--keep=6s"]).await.succeeds();
+    let pruned = format!("/v1/history/fees?until_unix_ms={}", unix_ms() + 1000);
+    let add = async || api.run("mix", json!({ "n": 1 })).await.result().clone();
+    eventually("the first base to be dropped", async || {
+        add().await;
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        (api.call(Method::GET, &pruned).await.status == 410).then_some(())
+    })
+    .await;
+    let last = eventually("a history", async || {
+        let began = Instant::now();
+        add().await;
+        let page = api.call(Method::GET, "/v1/history/fees?limit=1000").await.body;
+        let last = page["lines"].as_array()?.last()?["changes"][0].clone();
+        // Pruning goes on, and may overtake a read that is slow.
+        (last["after"].is_object() || began.elapsed() < Duration::from_secs(3)).then_some(last)
+    });
+    assert_eq!(
+        last.await["after"]["value"],
+        api.call(Method::GET, "/v1/keys/fees").await.body["value"]
+    );
 }
 
 #[tokio::test]
