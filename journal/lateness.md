@@ -63,6 +63,22 @@ The first four had a busier host, so they show no gain of ours. These ran later,
 No live worker was fenced by a lost zone. **A starved crowd is not mended, and the 3 s shows no gain in waits.** It held the dials of a starved crowd to 3,000 a second against 4,600, and that is all.
 Delete it unless a run on many machines shows more. The wait after a pause may gain a third of the return's worst second, which is within what single runs vary by.
 
+## On a host that withholds cores
+
+`0cdfd495` in the release profile, on 300 workers, with `--seconds 18`. Each run offered about 108,000 rides. What was withheld is the mean over the whole command.
+
+| Fault | Cores withheld | Unanswered | Normal after | Worst p99 from the return on |
+|---|---|---|---|---|
+| Frozen zone | 2.3 | 53,031 | Never, and it was slow before | Infinite |
+| Frozen zone | 7.5 | 95,972 | Never, and it had collapsed before | Infinite |
+| Frozen zone | 4.6 | 91,002 | The same | Infinite |
+| Killed zone | 2.3 | 38,494 | Never, and it was slow before | Infinite |
+| Killed zone | 4.0 | 22,352 | 3.3 s, to within 237 ms | Infinite |
+| Killed zone | 3.8 | 69,700 | Never, and it had collapsed before | Infinite |
+
+No answer was wrong, and no live worker was fenced. **The quiet host's figures were not reproduced.** An earlier build answered everything in one run with 2 to 6 cores withheld.
+No other build ran beside these, so they cannot tell a regression from the host.
+
 ## A review of the pacing
 
 - **The engine's tick of 50 ms did delay detours.** One ping leaves at each tick, so an idle worker with many cut links pinged a fifth as often, and early renewals were late too. Now only upkeep waits for that tick.

@@ -58,6 +58,21 @@ So 5% is lost in the noise, and a twentieth of the cost at 100% is 2 µs.
 Code that always throws was tried five times at 5% of 1,000 settles a second, on three workers. The trials stopped themselves 372 to 697 ms after they began, with 15 to 20 failures.
 Each of the 40,107 settles was answered at its first try, and the books balanced.
 
+### At a high rate
+
+`0cdfd495` ran `bench steady --tls --archive --rate 100000 --scale 0.02 --warm-up 6 --seconds 10 --answers-only`, on a new cluster each time, on 32 cores. A trial compared the same workflow at 5%, and its status was read every 2 s. In the order run:
+
+| Trial | Workers' µs a settle | The store's | p50 ms | p99 ms | CPU seconds withheld, in about 23 s |
+|---|---|---|---|---|---|
+| None | 64.8 | 61.7 | 22.9 | 51.2 | 130 |
+| 5% | 66.6 | 63.2 | 19.5 | 37.1 | 115 |
+| 5% | 67.0 | 65.3 | 11.0 | 22.8 | 49 |
+| None | 57.5 | 63.5 | 8.4 | 17.5 | 29 |
+| None | 66.2 | 64.7 | 12.4 | 29.1 | 51 |
+| 5% | 68.9 | 65.8 | 10.4 | 27.1 | 45 |
+
+Every request was answered. Each trial compared over 60,000 runs, with no failure or difference. It cost workers 1.8, 9.5 and 2.7 µs, and p99 followed the host rather than the trial.
+
 ## A wrong guess
 
 The first check in `verify` finished its last jobs one after another, and each fourth waited 3 s to be sent again. It ran out of time, and blamed the cluster.
