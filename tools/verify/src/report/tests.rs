@@ -110,7 +110,7 @@ fn only_a_full_run_demands_features_and_only_those_of_its_store() {
     let demanded = |flags: &str| Args::parse_from(flags.split(' ')).demanded_features().len();
     let mirror = usize::from(leaseflow_cluster::postgres::find_program("initdb").is_ok());
     let full = ["verify", "verify --tls", "verify --postgres 1"].map(demanded);
-    assert_eq!(full.map(|count| count - mirror), [12, 12, 11]);
+    assert_eq!(full.map(|count| count - mirror), [13, 13, 12]);
     for flags in ["--seconds 0", "--faults kill-worker", "--rate 10", "--worker-flags=--traces=off"]
     {
         assert_eq!(demanded(&format!("verify {flags}")), 0);
