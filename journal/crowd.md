@@ -47,8 +47,4 @@ One run of each, with [silent zones](silent-zones.md), [admission by room](room.
 
 No live worker was fenced in the three runs with a lost zone. Six workers at 200,000 a second, for 10 s, were no slower than `bb3b0a76`: a p99 of 12.2 and 12.5 ms against 12.9 and 11.4, for 77 and 79 µs a settle in workers and store against 82 and 80.
 
-## A mend that is not in the tree yet
-
-The collapse is a storm of dials: they rise from 800 a second to 10,000 or more. Five commits that end at `43e2e794` pace them, and have idle workers wake less. They are in the history, with their own entry, `journal/dial-storms.md`.
-With them, one run each on a quiet host answered every request. A frozen zone was normal after 2.3 s, with a worst second of 2,032 ms at its return, and a killed one after 1.5 s, with 688. A starved crowd still collapsed.
-They have not met the simulator or the end-to-end tests, and their pauses could delay detours across a cut. Pick them, and run those first.
+The collapse is [a storm of dials](dial-storms.md), which [lateness](lateness.md) feeds.

@@ -77,7 +77,16 @@ Delete it unless a run on many machines shows more. The wait after a pause may g
 | Killed zone | 3.8 | 69,700 | Never, and it had collapsed before | Infinite |
 
 No answer was wrong, and no live worker was fenced. **The quiet host's figures were not reproduced.** An earlier build answered everything in one run with 2 to 6 cores withheld.
-No other build ran beside these, so they cannot tell a regression from the host.
+No other build ran beside these, so we then ran it alternately with `93b06cda`, three times each, on a quieter host. It is no worse. The figure is the worst ten seconds' p99 from 3 s after the loss, which includes the return.
+
+| Fault | Build | Cores withheld | Unanswered | p99 ms |
+|---|---|---|---|---|
+| Killed zone | `93b06cda` | 0.9, 0.4, 0.1 | 0, 0, 0 | 586, 401, 373 |
+| | `0cdfd495` | 0.3, 0.1, 0.1 | 0, 0, 0 | 385, 249, 270 |
+| Frozen zone | `93b06cda` | 0.6, 0.1, 0.1 | 9,310, 0, 0 | Infinite, 713, 1,294 |
+| | `0cdfd495` | 0.1, 0.0, 0.1 | 0, 0, 0 | 991, 885, 1,098 |
+
+No live worker was fenced. The host took more from the earlier build, so this shows no gain either.
 
 ## A review of the pacing
 
