@@ -245,7 +245,7 @@ Changed:
 - With several PostgreSQL shards, a worker has one more connection to each, and asks them all before each commit. A new cluster's tenures begin at 10,002.
 - To restore only some PostgreSQL shards to other servers, [start one worker with `--confirm-shards`](../docs/operations/postgresql.md#drills-and-shards-that-move).
 - A store of one replica, as in `leaseflow dev`, syncs twice for each commit, so that it can always tell damage from a torn write.
-- On Kubernetes, an `apply` no longer restarts store pods, which stopped the store if one was down. [Restart them yourself](../docs/operations/containers.md#restarting-the-store-nodes).
+- On Kubernetes, an `apply` no longer restarts store pods, which stopped the store if one was down. [Restart them yourself](../docs/operations/containers.md#how-store-nodes-restart).
 - A deploy fails for TypeScript that cannot be compiled faithfully, such as a namespace's `export let`, and for an `export *` from CommonJS that would leave names out.
 - A workflow that sets a timer claims that timer's id, even one that is made up, and so runs twice inside the worker. A backup counts those among its ids.
 - `tx.schedule` with `id: tx.id` throws a `TypeError`, unless that id has been scheduled already. It used to commit, and the timer never ran.
