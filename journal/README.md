@@ -136,6 +136,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [Packages and containers](packaging.md), and who may say that a cluster is new
 - [The local cluster](local-cluster.md), and what 300 workers showed
 - [Fewer lines](fewer-lines.md): what went, and why the goal was missed
+- [A shorter manual](manual.md), and the details that left it
 - [The store's real disk is a crate of its own](store-node.md)
 
 **Checking and measuring**

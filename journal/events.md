@@ -20,7 +20,7 @@ Only the last was built. The others lost on paper, so their figures are estimate
 | The commit appends to its worker's key, as one of the job's keys | That joins all of a worker's chains into one, on one executor. |
 | One transaction moves outboxes into the topic | The topic's key visits every worker in turn, about 4 ms each. |
 | A FIFO of numbered pages for topics, and a timing wheel for timers | Two mechanisms, and each next page is a contended sequence. |
-| **Outboxes, chunks, and an index of hints** | Built: [how it works](../docs/reference/events.md#how-it-works) |
+| **Outboxes, chunks, and an index of hints** | Built: [how it works](../docs/internals/layers.md#events-and-timers) |
 
 Three things keep it small.
 
