@@ -20,6 +20,9 @@ x-store: &store
   LEASEFLOW_DIR: /var/lib/leaseflow
   LEASEFLOW_LISTEN: 0.0.0.0:7500
   LEASEFLOW_PEER_LISTEN: 0.0.0.0:7501
+  # By default each would take the whole machine for its own.
+  LEASEFLOW_THREADS: "2"
+  LEASEFLOW_CACHE_MIB: "512"
 
 x-worker: &worker
   <<: *cluster

@@ -23,7 +23,9 @@ store:
     limits: { memory: 4Gi }
   # Each flag of `leaseflow store` has a variable.
   env:
+    # With no limit on CPU, the default would go by all of the host's cores.
     LEASEFLOW_THREADS: "2"
+    # Without this, it is two fifths of the limit on memory.
     LEASEFLOW_CACHE_MIB: "1024"
 
 worker:

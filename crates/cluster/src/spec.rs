@@ -7,18 +7,15 @@
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::thread::available_parallelism;
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
-use sysinfo::System;
 
-use crate::{Cores, Node, Role, StoreKind, postgres};
+use crate::{Cores, Machine, Node, Role, StoreKind, postgres};
 
 /// No cluster uses more ports than this.
 const PORTS_MAX: usize = 2000;
-const CACHE_MIB_MIN: u64 = 16;
-const THREADS_MAX: usize = 16;
+const CACHE_MIB_MIN: usize = 16;
 const SHARED_MEMORY: &str = "/dev/shm";
 
 /// A path over which one node connects to another.
@@ -275,16 +272,13 @@ impl Spec {
     /// One node's threads, and the MiB for its cache, out of what this process's container allows.
     /// Caches together take less than half of memory. The rest is for the page cache, the nodes'
     /// other needs, and whatever puts load on the cluster.
-    fn share(&self, role: Role) -> (usize, u64) {
-        let mut system = System::new();
-        system.refresh_memory();
-        let bytes = system.cgroup_limits().map_or(system.total_memory(), |it| it.total_memory);
-        let (nodes, bytes) = match role {
-            Role::Worker => (self.workers, bytes / 4),
-            Role::Store => (self.stores, bytes / 8),
+    fn share(&self, role: Role) -> (usize, usize) {
+        let machine = Machine::here();
+        let (nodes, mib) = match role {
+            Role::Worker => (self.workers, machine.memory_mib() / 4),
+            Role::Store => (self.stores, machine.memory_mib() / 8),
         };
-        let threads = available_parallelism().map_or(1, usize::from) / 2 / nodes;
-        (threads.clamp(1, THREADS_MAX), ((bytes >> 20) / nodes as u64).max(CACHE_MIB_MIN))
+        (machine.threads_for_each(nodes), (mib / nodes).max(CACHE_MIB_MIN))
     }
 
     fn zone_of(&self, index: usize) -> Option<usize> {

@@ -25,7 +25,11 @@ impl UsageWatch {
     /// Takes the id of each server's first process, and reads nothing yet.
     pub(crate) fn new(servers: impl IntoIterator<Item = u32>) -> Self {
         let servers = servers.into_iter().map(Pid::from_u32).collect();
-        Self { servers, system: System::new(), cpu_ms: HashMap::new() }
+        Self {
+            servers,
+            system: System::new().expect("on Linux this cannot fail"),
+            cpu_ms: HashMap::new(),
+        }
     }
 
     /// The totals so far.

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use leaseflow_cluster::SyncStretch;
+use leaseflow_cluster::{Machine, SyncStretch};
 use leaseflow_store::{ClusterId, NodeConfig, NodeIndex, Shape};
 use leaseflow_store_node::Node;
 
@@ -55,10 +55,10 @@ pub(crate) struct Args {
     /// Raft groups for records. [default: two for each founder]
     #[arg(long, value_name = "N")]
     record_groups: Option<u16>,
-    /// Threads for the record groups. [default: 2]
+    /// Threads for the record groups. [default: two for every three cores, from 2 to 16]
     #[arg(long, value_name = "N")]
     threads: Option<usize>,
-    /// Memory for the node, most of which caches records and gathers changes to them. [default: 512]
+    /// Memory for the node, most of which caches records and gathers changes to them. [default: two fifths of what its machine or container has, and 512 at least]
     #[arg(long, value_name = "MIB")]
     cache_mib: Option<usize>,
     /// Disk to keep free. Writes are refused once a group has no majority with this much. [default: 1024, or what the largest merge needs]
@@ -109,8 +109,9 @@ impl Args {
         shape.journal_groups = self.journal_groups.unwrap_or(shape.journal_groups);
         shape.record_groups = self.record_groups.unwrap_or(shape.record_groups);
         config.name = self.name.unwrap_or(config.name);
-        config.threads = self.threads.unwrap_or(config.threads);
-        config.set_cache_mib(self.cache_mib.unwrap_or(config.cache_mib));
+        let machine = Machine::here();
+        config.threads = self.threads.unwrap_or(machine.store_threads());
+        config.set_cache_mib(self.cache_mib.unwrap_or(machine.store_cache_mib()));
         config.reserve_mib = self.reserve_mib;
         config.marker_directory = self.marker_dir.or(config.marker_directory);
         config.healing.adds_journal_groups = self.journal_groups.is_none();
@@ -139,6 +140,11 @@ pub(crate) async fn run(args: Args) -> Result<()> {
         return Ok(());
     }
     let node = Node::start(config.clone()).await?;
+    tracing::info!(
+        "running with --threads {} and --cache-mib {}",
+        config.threads,
+        config.cache_mib
+    );
     tracing::info!(
         "{} is listening at {}://{}",
         config.name,
