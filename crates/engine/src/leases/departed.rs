@@ -30,6 +30,8 @@ pub(super) struct Departed {
 #[derive(Default)]
 struct Log {
     departures: VecDeque<Departure>,
+    /// The entry that the first of them left in. Every poll asks every log, and that is seldom cached.
+    oldest: Sequence,
     /// Their after-images.
     bytes: VecDeque<u8>,
     /// How much of each has been taken from the front.
@@ -55,6 +57,9 @@ impl Log {
     }
 
     fn push(&mut self, departure: Departure, image: &[u8]) -> Place {
+        if self.departures.is_empty() {
+            self.oldest = departure.journaled_at;
+        }
         self.bytes.extend(image);
         let end = self.popped_bytes + self.bytes.len();
         self.departures.push_back(Departure { end, ..departure });
@@ -123,6 +128,9 @@ impl Departed {
         index: &mut Index,
     ) -> Vec<LineId> {
         let (log, mut lines) = (&mut self.logs[usize::from(group.0)], Vec::new());
+        if log.oldest > through {
+            return lines;
+        }
         let due = log.departures.iter().take(*budget).take_while(|it| it.journaled_at <= through);
         let count = due.inspect(|it| index.prefetch(it.hash)).count();
         let Some(last) = count.checked_sub(1) else { return lines };
@@ -135,6 +143,7 @@ impl Departed {
         let end = log.departures[last].end;
         log.bytes.drain(..end - mem::replace(&mut log.popped_bytes, end));
         log.departures.drain(..count);
+        log.oldest = log.departures.front().map_or(log.oldest, |first| first.journaled_at);
         if log.bytes.capacity() > KEPT_BYTES_MAX.max(8 * log.bytes.len()) {
             log.bytes.shrink_to(KEPT_BYTES_MAX);
             log.departures.shrink_to(KEPT_BYTES_MAX / size_of::<Departure>());
