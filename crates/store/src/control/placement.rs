@@ -277,6 +277,12 @@ impl PlacementMap {
         leaders
     }
 
+    /// The nodes that should lead a journal group, or the meta group.
+    pub(crate) fn journal_leaders(&self, shape: Shape) -> Nodes {
+        let leaders = self.leaders_in_turn(shape).into_iter();
+        leaders.filter(|(group, _)| group.tier() == Tier::Journals).map(|(_, node)| node).collect()
+    }
+
     /// Gives each group to the voter that leads the fewest so far.
     fn leaders_in_turn(&self, shape: Shape) -> BTreeMap<Group, NodeIndex> {
         let mut led = BTreeMap::<NodeIndex, usize>::new();

@@ -8,6 +8,7 @@ use std::mem;
 use std::time::Duration;
 
 use futures::future::OptionFuture;
+use itertools::Itertools;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{Detector, PROBE_TIMEOUT, State};
@@ -33,18 +34,19 @@ pub(super) fn call_interval_ms(clients: usize, nodes: usize) -> u64 {
 
 /// One of the first few nodes that are fit and near, so that clients agree on those with no word
 /// between them. One that disagrees only costs packets. With none near, any that is fit will do.
-pub(crate) fn gateway_for<N: Copy>(
+/// A journal's leader sends about as many packets as a gateway does, so those nodes come last.
+pub(crate) fn gateway_for<N: Copy + Ord>(
     tenure: u32,
     fit: &[N],
     is_near: impl Fn(&N) -> bool,
+    leads_journals: impl Fn(&N) -> bool,
 ) -> Option<N> {
     let near = Vec::from_iter(fit.iter().copied().filter(is_near));
     let choice = if near.is_empty() { fit } else { &near };
     let count = (gateway_count(fit.len()) * choice.len()).div_ceil(fit.len().max(1));
     // A zone's tenures have only some residues, so they are dealt out by Fibonacci hashing.
-    choice
-        .get(((u64::from(tenure.wrapping_mul(0x9e37_79b9)) * count as u64) >> 32) as usize)
-        .copied()
+    let place = (u64::from(tenure.wrapping_mul(0x9e37_79b9)) * count as u64) >> 32;
+    choice.iter().copied().sorted_by_key(leads_journals).take(count).sorted().nth(place as usize)
 }
 
 impl State {
@@ -96,9 +98,10 @@ impl Detector {
 #[cfg(test)]
 mod tests {
     use futures::future::join_all;
-    use itertools::Itertools;
 
     use super::*;
+    use crate::control::placement::PlacementMap;
+    use crate::shape::Shape;
 
     #[test]
     fn a_large_store_has_few_gateways_with_even_shares_though_it_loses_a_zone() {
@@ -106,11 +109,12 @@ mod tests {
             let fit = Vec::from_iter((0..30).filter(|node| node % 3 < zones));
             let tenures = (1..=300).filter(|tenure| tenure % 10 % 3 < zones);
             assert_eq!(call_interval_ms(tenures.clone().count(), 30), interval_ms);
-            let shares = tenures.map(|tenure| gateway_for(tenure, &fit, |_| false)).counts();
+            let shares =
+                tenures.map(|tenure| gateway_for(tenure, &fit, |_| false, |_| false)).counts();
             let (least, most) = shares.values().minmax().into_option().unwrap();
             assert!(shares.len() == GATEWAYS_MIN && 3 * least >= 2 * most, "{shares:?}");
         }
-        assert_eq!(gateway_for::<u16>(7, &[], |_| true), None);
+        assert_eq!(gateway_for::<u16>(7, &[], |_| true, |_| false), None);
     }
 
     #[test]
@@ -118,10 +122,24 @@ mod tests {
         let fit = Vec::from_iter(0..30);
         for zone in 0..3 {
             let tenures = (1..=300).filter(|tenure| tenure % 12 / 4 == zone);
-            let shares = tenures.map(|it| gateway_for(it, &fit, |node| node / 10 == zone)).counts();
+            let shares = tenures
+                .map(|it| gateway_for(it, &fit, |node| node / 10 == zone, |_| false))
+                .counts();
             let (least, most) = shares.values().minmax().into_option().unwrap();
             assert!(shares.len() == GATEWAYS_MIN / 3 && 3 * least >= 2 * most, "{shares:?}");
             assert!(shares.keys().all(|node| node.unwrap() / 10 == zone), "{shares:?}");
+        }
+    }
+
+    #[test]
+    fn a_journals_leader_is_a_gateway_only_if_too_few_other_nodes_are_fit() {
+        for (nodes, shared) in [(30, 0), (15, 2), (3, 1)] {
+            let leaders = PlacementMap::default().journal_leaders(Shape::for_nodes(nodes));
+            let fit = Vec::from_iter(0..nodes);
+            let gateway = |tenure| gateway_for(tenure, &fit, |_| true, |it| leaders.contains(it));
+            let gateways = Vec::from_iter((1..=300).filter_map(gateway).unique());
+            assert_eq!(gateways.len(), gateway_count(fit.len()));
+            assert_eq!(gateways.iter().filter(|it| leaders.contains(it)).count(), shared);
         }
     }
 

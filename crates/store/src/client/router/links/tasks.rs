@@ -1,5 +1,6 @@
 //! Sending claims on [links](super), keeping those up, and resending grants to new leaders.
 
+use std::cell::LazyCell;
 use std::io;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -62,8 +63,9 @@ impl Router {
         if !gateway.as_ref().is_some_and(is_fit) {
             let fit = Vec::from_iter(links.keys().copied().filter(is_fit));
             let (placement, zone) = (self.directory.placement(), self.zone.get());
+            let leaders = LazyCell::new(|| placement.journal_leaders(self.directory.shape));
             let is_near = |node: &_| placement.zone_of_node(*node) == zone.map(String::as_str);
-            *gateway = gateway_for(claim.tenure.0, &fit, is_near);
+            *gateway = gateway_for(claim.tenure.0, &fit, is_near, |node| leaders.contains(node));
         }
         *gateway
     }
