@@ -43,6 +43,8 @@ struct Answer {
 
 struct Fixture {
     expected: Expected,
+    /// That of its cluster, once a worker of this release serves it.
+    version: ClusterVersion,
     place: Place,
 }
 
@@ -61,7 +63,12 @@ impl Fixture {
         tar.args(["--extract", "--no-same-owner", "--xz", "--file", &archive]);
         assert!(tar.current_dir(place.path("")).status().unwrap().success());
         let expected = serde_json::from_slice(&fs::read(place.path("expected.json")).unwrap());
-        Self { expected: expected.unwrap(), place }
+        let saved = ClusterVersion(if name.starts_with("638abec9") { 26 } else { 0 });
+        Self {
+            expected: expected.unwrap(),
+            version: saved.max(ClusterVersion::OLDEST_SERVED),
+            place,
+        }
     }
 
     /// Its own `cluster.json`, with only the paths and the ports changed, and new certificates.
@@ -222,7 +229,7 @@ impl Served<'_> {
     async fn assert_finalizes(&self) {
         let before = self.export();
         let status = self.command(&["upgrade", "status"]).succeeds();
-        let version = ClusterVersion::OLDEST_SERVED;
+        let version = self.fixture.version;
         assert!(status.contains(&format!("is at version {version}.")), "{status}");
         self.command(&["upgrade", "finalize"]).succeeds();
         assert!(self.command(&["upgrade", "status"]).succeeds().contains("nothing to finalize"));
@@ -236,12 +243,18 @@ impl Served<'_> {
         assert!(self.command(&["rollback", "1"]).succeeds().contains("deployment 3"));
         let Expected { tokens, answers, .. } = &self.fixture.expected;
         let transfer = answers.iter().find(|answer| answer.text.contains("left")).unwrap();
-        for (name, statuses) in [("teller", [200, 403]), ("revoked", [401, 401])] {
+        for (name, statuses) in
+            [("teller", [200, 403]), ("clerk", [403, 403]), ("revoked", [401, 401])]
+        {
             let Some(token) = tokens.get(name).cloned() else { continue };
             let credentials = Credentials { token: Some(token), ..self.credentials.clone() };
             let api = Api::with(self.api.url.clone(), &credentials);
             let (run, read) = (self.send(&api, transfer), api.call(Method::GET, "/v1/keys/fees"));
             assert_eq!([run.await.status, read.await.status], statuses);
+            if name == "clerk" {
+                assert_eq!(api.call(Method::GET, "/v1/keys/account:1").await.status, 200);
+                assert!(self.command(&["audit"]).succeeds().contains("revoked"));
+            }
         }
     }
 }
@@ -304,6 +317,11 @@ async fn a_cluster_of_bb3b0a76_that_was_killed_in_a_split_opens_whole() {
     open_cluster("bb3b0a76/cluster", false).await;
 }
 
+#[tokio::test]
+async fn a_cluster_of_638abec9_that_was_killed_in_a_split_opens_whole() {
+    open_cluster("638abec9/cluster", false).await;
+}
+
 async fn open_postgres(name: &str) {
     let fixture = Fixture::unpack(name).await;
     // PostgreSQL may run as another user, who must be able to reach its folder.
@@ -356,6 +374,11 @@ async fn a_postgres_database_of_bb3b0a76_opens_whole() {
     open_postgres("bb3b0a76/postgres").await;
 }
 
+#[tokio::test]
+async fn a_postgres_database_of_638abec9_opens_whole() {
+    open_postgres("638abec9/postgres").await;
+}
+
 async fn open_dev(name: &str) {
     let fixture = Fixture::unpack(name).await;
     let address = format!("127.0.0.1:{}", fixture.place.base_port);
@@ -398,6 +421,11 @@ async fn a_dev_folder_of_bb3b0a76_opens_whole() {
     open_dev("bb3b0a76/dev").await;
 }
 
+#[tokio::test]
+async fn a_dev_folder_of_638abec9_opens_whole() {
+    open_dev("638abec9/dev").await;
+}
+
 async fn restore(name: &str) {
     restore_from(&Fixture::unpack(name).await, "backup").await;
 }
@@ -430,6 +458,11 @@ async fn an_archive_of_bb3b0a76_is_restored_whole() {
     restore_archive("bb3b0a76/archive").await;
 }
 
+#[tokio::test]
+async fn an_archive_of_638abec9_is_restored_whole() {
+    restore_archive("638abec9/archive").await;
+}
+
 async fn restore_archive(name: &str) {
     let mut fixture = Fixture::unpack(name).await;
     fixture.expected.answers.truncate(fixture.expected.archived);
@@ -456,6 +489,11 @@ async fn a_primary_and_a_standby_of_bb3b0a76_go_on_with_their_archive() {
     go_on_with_archive("bb3b0a76/archive").await;
 }
 
+#[tokio::test]
+async fn a_primary_and_a_standby_of_638abec9_go_on_with_their_archive() {
+    go_on_with_archive("638abec9/archive").await;
+}
+
 /// The feed as releases before version 26 gave it, whose lines had no `at`.
 fn without_times(feed: &str) -> String {
     let without = |line: &str| match line.split_once(r#"","at":""#) {
@@ -477,7 +515,8 @@ async fn go_on_with_archive(name: &str) {
     let (primary, standby) = (fixture.served_by(&primary).await, fixture.served_by(&standby).await);
     primary.command(&["run", "sell", "7"]).succeeds();
     let feed = primary.command(&["changes"]).succeeds();
-    assert!(without_times(&feed).starts_with(&fixture.expected.feed));
+    let saved = &fixture.expected.feed;
+    assert!(feed.starts_with(saved) || without_times(&feed).starts_with(saved));
     assert!(standby.command(&["standby", "promote"]).succeeds().contains("none was lost"));
     standby.assert_whole().await;
 }
@@ -500,6 +539,11 @@ async fn a_backup_of_8b5f9a87_is_restored_whole() {
 #[tokio::test]
 async fn a_backup_of_bb3b0a76_is_restored_whole() {
     restore("bb3b0a76/backup").await;
+}
+
+#[tokio::test]
+async fn a_backup_of_638abec9_is_restored_whole() {
+    restore("638abec9/backup").await;
 }
 
 #[tokio::test]
