@@ -120,6 +120,7 @@ fn with_the_archive_on_every_cut_is_whole_and_consistent() {
     for name in [
         "gaps",
         "deaths_of_the_exposed",
+        "segments_of_the_expired",
         "segments_of_the_retired",
         "transactions_replayed",
         "portions_fed",

@@ -8,7 +8,7 @@
 //! | Module | Is |
 //! |---|---|
 //! | `recorder` | A tenure's clock, and which of its ticks are complete |
-//! | `salvage` | Uploading what a retired tenure left in its journal |
+//! | `salvage` | Uploading what an ended tenure left in its journal |
 //! | `shipment` | One tenure's segments, until they are uploaded and reported |
 //! | `transcript` | What a part did, and how that is read back |
 

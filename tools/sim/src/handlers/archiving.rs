@@ -60,7 +60,9 @@ impl World {
     }
 
     pub(super) fn land_upload(&mut self, upload: Upload) -> Checked {
-        let is_retired = self.store.meta().view().is_retired(upload.id.tenure);
+        let (view, tenure) = (self.store.meta().view(), upload.id.tenure);
+        let is_retired = view.is_retired(tenure);
+        self.tally.add("segments_of_the_expired", (view.has_ended(tenure) && !is_retired).into());
         self.tally.add("segments_of_the_retired", is_retired.into());
         self.archive
             .as_mut()
