@@ -29,8 +29,23 @@ They do not pass through the congestion window. That halves at any call over 2.5
 
 On one machine there is no link to spare, and 2.2 million keys took 1.7 to 1.9 s either way, in three runs each. The command's CPU fell from 1.0 s to under 0.1.
 
+## Reading it for 300 workers
+
+None of this is measured. It is arithmetic for 60,000 pages of 4 MB, and 3,600 cuts that each have 300 segments and 48 MB.
+
+| Found | Now |
+|---|---|
+| At most 256 batches were in flight, and a part counts for 8. So 32 of 300 workers worked, with 128 MB in hand. The benchmark's own load has 320 MB, and leaves the store half idle. | A report says how many record groups the store has, and the load has 32 batches for each. The check stays at 256, which is 2,048 requests to the archive. |
+| A worker kept 16 MiB of a cut, and fetched the rest twice more, a block at a time: 1,360 requests and 112 MB for a cut. | It keeps 96 MiB, so a cut takes 300 requests. |
+| Each batch asked for a view, which names every worker: about 2,000 a second from one leader. | A part asks once, and again after a failure or if the worker's own view is against the load. The store's fence never depended on that. |
+| With 240 cuts in flight, one takes about 40 s, and its limit was 60. A late one fell to the command, which hands out nothing while it reads. | The limit grows with the part, and a second worker is asked before the command. |
+
+A page is for one record group, so in a closed loop all would pile up at the slowest. The bound on parts that get ahead of a slow one prevents that, and so it was raised only to 16 for each group.
+
+A window that follows the store's delay was left out: a cut's feedback takes 40 s, and any one stalled group would halve it. Leaving expired ids out of a base would save up to a fifth of the writes, and is untried.
+
 ## What is left
 
 - It has not been run on separate machines, so 15 minutes for 2 billion keys is not shown.
-- The queues' writes still cross the command's link. An archive that is mostly events gains little.
-- Each batch asks the membership service whether the load goes on. That is about 1,000 views a second at 5 million keys a second, half of what it was.
+- The queues' writes still cross the command's link. An archive that is mostly events gains little, and the command holds those of every part in flight.
+- Every object is fetched twice, to check it and to load it.

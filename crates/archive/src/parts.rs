@@ -50,6 +50,17 @@ impl Archive {
         after: Tick,
         part: PartName,
     ) -> Result<BoxStream<'static, Result<Part, Error>>, Error> {
+        self.pieces_keeping(timeline, after, part, KEPT_BYTES_MAX).await
+    }
+
+    /// The same, for a reader that has room for so much of a cut's objects, and fetches that once.
+    pub async fn pieces_keeping(
+        &self,
+        timeline: Timeline,
+        after: Tick,
+        part: PartName,
+        kept_bytes_max: usize,
+    ) -> Result<BoxStream<'static, Result<Part, Error>>, Error> {
         let (archive, version) = (self.clone(), part.version(after));
         let (tick, tenures) = match part {
             PartName::Cut(tick, tenures) => (tick, tenures),
@@ -61,7 +72,7 @@ impl Archive {
             }
         };
         let read = async move {
-            let blocks = archive.blocks((timeline, tick), tenures, KEPT_BYTES_MAX, |_| Some(()));
+            let blocks = archive.blocks((timeline, tick), tenures, kept_bytes_max, |_| Some(()));
             let pieces = grouped(blocks.await?, PIECE_BYTES);
             let last_writes = Arc::new(archive.last_writes(&pieces).await?);
             let make = move |(number, blocks)| {

@@ -85,6 +85,8 @@ pub struct PartReport {
     pub part: PartName,
     /// After a check: the size of its objects.
     pub stored_bytes: usize,
-    /// Otherwise: the queues' writes, which are not loaded as they are.
+    /// How many record groups the worker's store has, which says how much it can take at once.
+    pub record_groups: usize,
+    /// After any other task: the queues' writes, which are not loaded as they are.
     pub queued: Vec<(Key, Option<Value>)>,
 }

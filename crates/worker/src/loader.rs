@@ -259,42 +259,62 @@ pub(crate) async fn begin_at_every_shard(shell: &Shell) -> Result<Begun, Problem
 }
 
 pub(crate) async fn load_batch(shell: &Shell, batch: LoadBatch) -> Result<(), Problem> {
-    let stamp = (current(shell).await?.token, batch.version);
-    load_writes(shell, &batch.source, stamp, batch.writes.into_iter()).await
+    Leave::ask(shell, &batch.source).await?.write(batch.version, batch.writes.into_iter()).await
 }
 
-/// Each try first asks whether the load goes on. The store turns away one that is late even so.
-pub(crate) async fn load_writes(
-    shell: &Shell,
-    source: &str,
-    stamp: (FencingToken, u32),
-    writes: impl Iterator<Item = (Key, Option<Value>)> + Send + 'static,
-) -> Result<(), Problem> {
-    let requests = prepare(shell, stamp, writes.map(checked)).await?;
-    let mut left = Vec::from_iter(requests.into_iter().map(fenced));
-    let send = async |request: Request| (shell.store.call(request.clone()).await, request);
-    loop {
-        let View { load, full_node, .. } = shell.current_view().await?;
-        if own(*load.unwrap_or_default(), source)?.stage != LoadStage::Loading {
-            break;
-        }
-        if let Some(node) = full_node {
-            let message = format!("the disk of {node} is nearly full; grow it, or add store nodes");
-            return Err(refusal(&message));
-        }
-        for (reply, request) in join_all(mem::take(&mut left).into_iter().map(send)).await {
-            match reply {
-                Ok(Reply::Done) => {}
-                Ok(_) => return Err(misfit()),
-                Err(_) => left.push(request),
-            }
-        }
-        if left.is_empty() {
-            break;
-        }
-        sleep(POLL_INTERVAL).await;
+/// Whether the load takes batches of `source`. It is `false` once that has been loaded.
+fn goes_on(view: &View, source: &str) -> Result<bool, Problem> {
+    if own(*view.load.clone().unwrap_or_default(), source)?.stage != LoadStage::Loading {
+        return Ok(false);
     }
-    Ok(())
+    let Some(node) = &view.full_node else { return Ok(true) };
+    Err(refusal(&format!("the disk of {node} is nearly full; grow it, or add store nodes")))
+}
+
+/// What the store said of the load, before a batch or a whole part of it.
+pub(crate) struct Leave<'a> {
+    shell: &'a Shell,
+    source: &'a str,
+    token: FencingToken,
+    went_on: bool,
+}
+
+impl<'a> Leave<'a> {
+    pub(crate) async fn ask(shell: &'a Shell, source: &'a str) -> Result<Self, Problem> {
+        let view = shell.current_view().await?;
+        let went_on = matches!(goes_on(&view, source), Ok(true));
+        Ok(Self { shell, source, token: view.load.unwrap_or_default().token, went_on })
+    }
+
+    /// A view names every worker, so one for each batch would fill the membership service's link.
+    /// It is asked for again only after a failure, or if this worker's own view is against the load.
+    /// The store turns away a batch that is late even so.
+    pub(crate) async fn write(
+        &self,
+        version: u32,
+        writes: impl Iterator<Item = (Key, Option<Value>)> + Send + 'static,
+    ) -> Result<(), Problem> {
+        let Self { shell, source, token, went_on } = *self;
+        let requests = prepare(shell, (token, version), writes.map(checked)).await?;
+        let mut left = Vec::from_iter(requests.into_iter().map(fenced));
+        let send = async |request: Request| (shell.store.call(request.clone()).await, request);
+        let mut is_sure =
+            went_on && matches!(goes_on(&shell.standing.borrow().view, source), Ok(true));
+        while mem::take(&mut is_sure) || goes_on(&shell.current_view().await?, source)? {
+            for (reply, request) in join_all(mem::take(&mut left).into_iter().map(send)).await {
+                match reply {
+                    Ok(Reply::Done) => {}
+                    Ok(_) => return Err(misfit()),
+                    Err(_) => left.push(request),
+                }
+            }
+            if left.is_empty() {
+                break;
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
 }
 
 fn fenced(request: Request) -> Request {

@@ -12,11 +12,13 @@ use leaseflow_protocol::request::Problem;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use crate::loader::{current, load_writes};
+use crate::loader::Leave;
 use crate::shell::Shell;
 
-/// That of four large parts, each of which may have a hundred mebibytes in hand.
+/// That of four large parts, each of which may have two hundred mebibytes in hand.
 const WEIGHT_MAX: u32 = 4 * BATCHES_PER_PART_MAX;
+/// Of a cut's objects. The rest is fetched twice more. 400,000 small commits a second make half of it.
+const KEPT_BYTES_MAX: usize = 96 << 20;
 /// With an archive that has been reached, and then fails.
 const PATIENCE: Duration = Duration::from_secs(10);
 
@@ -41,21 +43,24 @@ impl PartLoader {
         let PartOrder { origin, part, weight, task } = order;
         let _room = self.room.acquire_many(weight.clamp(1, BATCHES_PER_PART_MAX)).await;
         let archive = self.open(&origin).await?;
-        let mut report = PartReport { part: part.clone(), stored_bytes: 0, queued: Vec::new() };
-        let load = match task {
+        let shards = shell.store.layout().shards().len();
+        let record_groups = shell.store.groups().map_or(shards, |groups| groups.all().len());
+        let mut report =
+            PartReport { part: part.clone(), stored_bytes: 0, record_groups, queued: Vec::new() };
+        let leave = match &task {
             PartTask::Check => {
                 report.stored_bytes = archive.check_part(&origin, part).await?;
                 return Ok(report);
             }
             PartTask::Read => None,
-            PartTask::Load(source) => Some((source, current(shell).await?.token)),
+            PartTask::Load(source) => Some(Leave::ask(shell, source).await?),
         };
-        let mut pieces = archive.pieces(origin.timeline, origin.after, part).await?;
+        let mut pieces =
+            archive.pieces_keeping(origin.timeline, origin.after, part, KEPT_BYTES_MAX).await?;
         while let Some(Part { version, batches, queued, .. }) = pieces.try_next().await? {
             report.queued.extend(queued);
-            let Some((source, token)) = &load else { continue };
-            let write =
-                |it: LoadWrites| load_writes(shell, source, (*token, version), it.into_writes());
+            let Some(leave) = &leave else { continue };
+            let write = |it: LoadWrites| leave.write(version, it.into_writes());
             let batches = stream::iter(batches).map(Ok);
             batches.try_for_each_concurrent(BATCHES_PER_PART_MAX as usize, write).await?;
         }

@@ -66,7 +66,8 @@ pub(super) async fn restore(
     let origin = Origin { url: url.to_owned(), owner, timeline, after: base.after, end };
     let readers = Readers::new(&origin, target.as_ref()).await?;
     let reading = Reading { archive: &archive, origin: &origin, pages: &base.pages, readers };
-    let weights = reading.check(part_count).await.context(UNFIT)?;
+    let at_once = target.as_ref().map_or(1, Target::batches_at_once);
+    let weights = reading.check(part_count, at_once).await.context(UNFIT)?;
     let contents = format!(
         "a base of {} keys and ids, and every commit from then until {}",
         base.keys,
@@ -78,7 +79,8 @@ pub(super) async fn restore(
         return Ok(());
     };
     let name = asked + &serde_json::to_string(&(timeline, base.after, tick))?;
-    let parts = |load| reading.load(load, &weights);
+    let at_once = target.batches_at_once_in(reading.readers.record_groups());
+    let parts = |load| reading.load(load, &weights, at_once);
     target.restore(Source { name, contents, part_count, parts, settings }).await
 }
 
@@ -125,7 +127,7 @@ impl Reading<'_> {
     }
 
     /// Has every object read that the restore will read. It gives each part's size, in batches.
-    async fn check(&self, part_count: u64) -> Result<Vec<usize>> {
+    async fn check(&self, part_count: u64, at_once: usize) -> Result<Vec<usize>> {
         let progress = progress_bar("checking", part_count);
         let chore = |part: PartName| (part.clone(), part.object_count(), PartTask::Check);
         // A cut may have hundreds of objects, and each takes a connection.
@@ -142,17 +144,22 @@ impl Reading<'_> {
             progress.inc(1);
             Ok(stored_bytes.div_ceil(BATCH_STORED_BYTES))
         };
-        let reports = self.readers.hand_out(self.pages().chain(self.cuts()).map_ok(chore));
+        let reports = self.readers.hand_out(self.pages().chain(self.cuts()).map_ok(chore), at_once);
         let weights = reports.map_ok(weigh).try_buffered(PARTS_AT_ONCE).try_collect().await;
         progress.finish_and_clear();
         weights
     }
 
     /// Has the workers load the parts, and gives what they have left of each.
-    fn load(&self, load: Load, weights: &[usize]) -> impl Stream<Item = Result<Part>> {
+    fn load(
+        &self,
+        load: Load,
+        weights: &[usize],
+        at_once: usize,
+    ) -> impl Stream<Item = Result<Part>> {
         let cores = available_parallelism().map_or(1, NonZero::get);
-        let pages = self.load_from(0, self.pages(), load.clone(), weights);
-        let cuts = self.load_from(self.pages.len(), self.cuts(), load, weights);
+        let pages = self.load_from(0, self.pages(), load.clone(), weights, at_once);
+        let cuts = self.load_from(self.pages.len(), self.cuts(), load, weights, at_once);
         let cuts = cuts.try_buffered(cores.clamp(2, CUTS_AT_ONCE_MAX));
         pages.try_buffered(PARTS_AT_ONCE).chain(cuts).try_flatten()
     }
@@ -163,6 +170,7 @@ impl Reading<'_> {
         parts: impl Stream<Item = Result<PartName>>,
         Load { source, parts: loaded, .. }: Load,
         weights: &[usize],
+        at_once: usize,
     ) -> impl Stream<Item = Result<impl Future<Output = Result<Pieces>>>> {
         let chores = parts.zip(stream::iter(first..)).map(move |(part, number)| {
             // Those that an earlier run has loaded are read again, for their queues.
@@ -171,7 +179,7 @@ impl Reading<'_> {
             Ok((part?, weights[number], task))
         });
         let &Origin { timeline, after, .. } = self.origin;
-        self.readers.hand_out(chores).map_ok(move |(part, report)| async move {
+        self.readers.hand_out(chores, at_once).map_ok(move |(part, report)| async move {
             let pieces = match report {
                 Some(it) => stream::iter([Ok(Part::new(part.version(after), it.queued))]).boxed(),
                 None => self.archive.pieces(timeline, after, part).await?,

@@ -13,6 +13,7 @@ use leaseflow_client::{Client, Error};
 use leaseflow_engine::{Requeue, is_backed_up, is_outbox};
 use leaseflow_protocol::Value;
 use leaseflow_protocol::load::{Load, LoadStage, LoadStep, Stepped};
+use leaseflow_protocol::load_parts::BATCHES_PER_PART_MAX;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
@@ -24,11 +25,16 @@ use crate::terminal::{printable, progress_bar};
 /// Between telling the cluster how far it has got.
 const ADVANCE_PAUSE: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+const BATCHES_AT_ONCE_MIN: usize = 32;
+/// The command's memory has room for so many, and so does any store.
+const OWN_BATCHES_AT_ONCE_MAX: usize = 256;
+/// They are about a second of a record group's work.
+const BATCHES_PER_GROUP: usize = 32;
 const IS_OPEN: &str = "this cluster is open already; restore into a new one";
 
 pub(super) struct Target {
     pub(super) remote: Remote,
-    pub(super) parallel: u16,
+    pub(super) parallel: Option<u16>,
     pub(super) keep_closed: bool,
     pub(super) with_tokens: bool,
 }
@@ -91,6 +97,18 @@ struct Loading {
 }
 
 impl Target {
+    /// How many batches may be in flight, however small the store is.
+    pub(super) fn batches_at_once(&self) -> usize {
+        self.batches_at_once_in(0).min(OWN_BATCHES_AT_ONCE_MAX)
+    }
+
+    /// How many the workers may send from their own memory, to so many record groups.
+    pub(super) fn batches_at_once_in(&self, record_groups: usize) -> usize {
+        let of_workers = self.remote.urls.len() * BATCHES_PER_PART_MAX as usize;
+        let of_store = (record_groups * BATCHES_PER_GROUP).max(OWN_BATCHES_AT_ONCE_MAX);
+        self.parallel.map_or(of_workers.clamp(BATCHES_AT_ONCE_MIN, of_store), usize::from)
+    }
+
     pub(super) async fn restore<Parts: Stream<Item = Result<Part>>>(
         self,
         mut source: Source<impl FnOnce(Load) -> Parts>,
@@ -226,7 +244,7 @@ impl Loading {
             }
         });
         // In order, so all the parts before that of a batch are done when it is.
-        let mut sent = pin!(sends.try_buffered(self.target.parallel.into()));
+        let mut sent = pin!(sends.try_buffered(self.target.batches_at_once()));
         while let Some(number) = sent.try_next().await? {
             loaded.send_if_modified(|loaded| mem::replace(loaded, number) != number);
         }

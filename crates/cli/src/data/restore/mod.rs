@@ -45,9 +45,9 @@ pub(crate) struct Args {
     /// Make the source's tokens good here too, even any that were revoked since it was written.
     #[arg(long, conflicts_with_all = ["check", "abandon"])]
     with_tokens: bool,
-    /// How many batches to have in flight at most [default: 32, or 8 for each URL, up to 256]
+    /// How many batches to have in flight at most [default: 8 for each URL, from 32 up to what the store can take]
     #[arg(long, value_name = "N")]
-    #[arg(value_parser = clap::value_parser!(u16).range(1..=256))]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=4096))]
     parallel: Option<u16>,
     #[command(flatten)]
     remote: Remote,
@@ -79,7 +79,6 @@ fn tell_age(source_ms: u64) {
 pub(crate) async fn run(args: Args) -> Result<()> {
     let Args { file, to, check, keep_closed, with_tokens, parallel, remote, .. } = args;
     let Some(path) = file else { return abandon(&remote).await };
-    let parallel = parallel.unwrap_or((8 * remote.urls.len()).clamp(32, 256) as u16);
     let patience = remote.timeout();
     let target = (!check).then_some(loading::Target { remote, parallel, keep_closed, with_tokens });
     match path.to_str().filter(|name| is_archive_url(name)) {
