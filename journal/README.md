@@ -34,6 +34,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [Other shapes of work](shapes.md): hot sets, keys found by reading, wide reads and large values
 - [A consistent cut](consistent-cut.md), without stopping commits
 - [The archive](archive.md): any second, with no pause
+- [The archive's lag](archive-lag.md): stalled requests, slow buckets and dead workers
 - [Restoring through workers](restoring-through-workers.md)
 - [Checking the archive](archive-audits.md), and giving it one writer
 - [A key's history](history.md), from an index that is only a shortcut

@@ -1,6 +1,6 @@
 # On a slow S3, a planned promotion leaves neither cluster serving for minutes
 
-**Found by** an independent check of the fixes to promotion and the archive. The promotion is now refused, and **the lag itself is open.**
+**Found by** an independent check of the fixes to promotion and the archive. The promotion is now refused, and the lag was [mended later](../archive-lag.md).
 
 **How it showed.** S3 answered each of an idle primary's calls late. Neither cluster served for 12 s at 0.3 s a call, for 75 s at 0.6 s, and for over 131 s at 1.2 s.
 

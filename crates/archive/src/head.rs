@@ -11,6 +11,7 @@ use crate::error::{Error, unless_lost};
 use crate::history::time;
 use crate::layout::Name;
 use crate::objects::Archive;
+use crate::place::Copies;
 
 fn path(count: u64) -> Path {
     format!("head-{}", count % 2).into()
@@ -63,8 +64,9 @@ impl Archive {
         Ok(None)
     }
 
-    /// Writes it over the one before the last.
+    /// Writes it over the one before the last. A copy that lands late may hide a later head until the
+    /// next is written. It names fewer cuts than there are, as does any head before its successor.
     pub async fn put_head(&self, head: Head) -> Result<(), Error> {
-        self.put_at(path(head.count), [head]).await
+        self.put_at(path(head.count), [head], Copies::Any).await
     }
 }

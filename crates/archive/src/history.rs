@@ -39,48 +39,6 @@ pub(crate) fn time(unix_ms: u64) -> humantime::Rfc3339Timestamp {
 }
 
 impl Archive {
-    /// The timeline's last cut, if it has any.
-    pub async fn last_cut(&self, timeline: Timeline) -> Result<Option<(Tick, StoredCut)>, Error> {
-        let Some(tick) = self.last_tick(timeline).await? else { return Ok(None) };
-        Ok(Some((tick, self.get(timeline, Name::Cut(tick)).await?)))
-    }
-
-    /// The same, whether or not that cut can be read.
-    pub async fn last_tick(&self, timeline: Timeline) -> Result<Option<Tick>, Error> {
-        let end = unless_lost(self.get(timeline, Name::End).await)?;
-        for period in self.numbers_in(within(timeline, "cuts")).await?.into_iter().rev() {
-            if let Some(tick) = self.ticks_in(timeline, period).await?.pop() {
-                return Ok(end.max(Some(tick)));
-            }
-        }
-        Ok(end)
-    }
-
-    /// The last that can be read.
-    pub(crate) async fn last_whole_cut(
-        &self,
-        timeline: Timeline,
-    ) -> Result<Option<(Tick, StoredCut)>, Error> {
-        for period in self.numbers_in(within(timeline, "cuts")).await?.into_iter().rev() {
-            for tick in self.ticks_in(timeline, period).await?.into_iter().rev() {
-                if let Some(cut) = unless_lost(self.get(timeline, Name::Cut(tick)).await)? {
-                    return Ok(Some((tick, cut)));
-                }
-            }
-        }
-        Ok(None)
-    }
-
-    /// Those of a period's cuts, in order.
-    pub(crate) async fn ticks_in(
-        &self,
-        timeline: Timeline,
-        period: u64,
-    ) -> Result<Vec<Tick>, Error> {
-        let numbers = self.numbers_in(within(timeline, &format!("cuts/{period}"))).await?;
-        Ok(numbers.into_iter().map(Tick).collect())
-    }
-
     /// The cuts from `first` through `last`, in order.
     pub fn cuts(
         &self,

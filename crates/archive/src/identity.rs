@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::error::Error;
 use crate::layout::TIMELINES;
 use crate::objects::Archive;
+use crate::place::Copies;
 
 const IDENTITY: &str = "archive.json";
 /// Rises with any change to what an object holds.
@@ -164,7 +165,10 @@ impl Archive {
         // If the folder is unmounted at any step, what is below its mount point is not made an archive.
         let draft = format!("{IDENTITY}.{:x}", RandomState::new().hash_one(0));
         self.check_owner().await?;
-        self.place.threads.aside(self.place.clone().put(draft.as_str().into(), json)).await??;
+        self.place
+            .threads
+            .aside(self.place.clone().put(draft.as_str().into(), json, Copies::One))
+            .await??;
         self.check_owner().await?;
         let renamed = self
             .place
@@ -178,7 +182,7 @@ impl Archive {
     pub async fn put_identity(&self, identity: Identity) -> Result<(), Error> {
         self.place
             .threads
-            .aside(self.place.clone().put(IDENTITY.into(), self.json(identity)))
+            .aside(self.place.clone().put(IDENTITY.into(), self.json(identity), Copies::One))
             .await?
     }
 }

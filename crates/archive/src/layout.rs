@@ -32,6 +32,8 @@ use leaseflow_protocol::{Key, Space, Tenure, Value};
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 
+use crate::place::Copies;
+
 /// Ticks are grouped, so that no folder or listing is long.
 pub const PERIOD_TICKS: u64 = 1000;
 
@@ -66,6 +68,14 @@ pub enum Name {
 }
 
 impl Name {
+    /// Whoever writes one of the first kinds, however often, writes the same.
+    pub(crate) fn copies(self) -> Copies {
+        match self {
+            Self::Segment(..) | Self::Portions(..) | Self::Cut(_) | Self::Tokens(_) => Copies::Any,
+            _ => Copies::One,
+        }
+    }
+
     pub(crate) fn path(self, timeline: Timeline) -> Path {
         let name = match self {
             Self::Start => "start".to_owned(),

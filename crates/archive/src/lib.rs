@@ -8,6 +8,7 @@
 //! | [`feed`] | A cut's transactions as JSON lines, and the cursors between them |
 //! | [`index`] | Finding one key's transactions, and what it held at a cut |
 //! | `callers` | Naming who asked for a transaction |
+//! | `cuts` | Writing several cuts at once, and finding where they end |
 //! | `history` | Which cut and base a restore takes |
 //! | `survey` | Which times can be restored, and looking for what they lack |
 //! | `pruning` | Dropping what is too old |
@@ -20,6 +21,7 @@
 //! | `spare_time` | Packing segments on cores that commits do not want |
 //! | `location` | Which folder or bucket a URL stands for |
 //! | `place` | Moving bytes to and from that, however slow the link |
+//! | `hedging` | Sending a request again while it is late |
 //! | `packing` | An object's bytes |
 //! | `blocks` | Reading a segment a block at a time |
 //! | `parts` | A page or a cut, as the batches of a load |
@@ -27,11 +29,13 @@
 
 mod blocks;
 mod callers;
+mod cuts;
 mod error;
 pub mod feed;
 #[cfg(test)]
 mod golden;
 mod head;
+mod hedging;
 mod history;
 mod identity;
 pub mod index;

@@ -19,7 +19,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::callers::Callers;
 use crate::error::Error;
 use crate::layout::{Base, DISOWNED, Name, TIMELINES};
-use crate::place::Place;
+use crate::place::{Copies, Place};
 use crate::threads::{aside, compute};
 use crate::{location, packing};
 
@@ -143,21 +143,27 @@ impl Archive {
         name: Name,
         items: impl IntoIterator<Item = T> + Send + 'static,
     ) -> Result<(), Error> {
-        self.put_at(name.path(timeline), items).await
+        self.put_at(name.path(timeline), items, name.copies()).await
     }
 
     pub(crate) async fn put_at<T: Serialize>(
         &self,
         path: Path,
         items: impl IntoIterator<Item = T> + Send + 'static,
+        copies: Copies,
     ) -> Result<(), Error> {
         let seed = self.seed(&path);
-        self.put_packed(path, compute(move || packing::pack(items, seed)).await?).await
+        self.put_packed(path, compute(move || packing::pack(items, seed)).await?, copies).await
     }
 
-    pub(crate) async fn put_packed(&self, path: Path, object: Vec<u8>) -> Result<(), Error> {
+    pub(crate) async fn put_packed(
+        &self,
+        path: Path,
+        object: Vec<u8>,
+        copies: Copies,
+    ) -> Result<(), Error> {
         self.check_is_mounted().await?;
-        self.place.threads.aside(self.place.clone().put(path, object)).await??;
+        self.place.threads.aside(self.place.clone().put(path, object, copies)).await??;
         self.check_is_mounted().await
     }
 
@@ -253,7 +259,7 @@ impl Archive {
 
     /// Has every reader pass over a timeline that a copy of the owner wrote.
     pub async fn disown(&self, timeline: Timeline) -> Result<(), Error> {
-        self.put_at(format!("{DISOWNED}/{timeline}").into(), [timeline]).await
+        self.put_at(format!("{DISOWNED}/{timeline}").into(), [timeline], Copies::One).await
     }
 
     pub(crate) async fn names_in(&self, folder: Path) -> Result<Vec<String>, Error> {

@@ -1,7 +1,7 @@
 //! Moving bytes to and from a folder or a bucket.
 //!
-//! No object is too large for a slow link, and a request that hangs is given up. A listing is whole,
-//! or fails.
+//! No object is too large for a slow link, and a request that hangs is given up. Long before that, a
+//! bucket is [asked again](crate::hedging) if that can do no harm. A listing is whole, or fails.
 
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -14,12 +14,13 @@ use std::{fs, io};
 
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{GetOptions, GetResultPayload, ObjectStore, ObjectStoreExt};
 use tokio::time::timeout;
 
 use crate::error::Error;
+use crate::hedging::UsualTimes;
 use crate::threads::Threads;
 
 const SILENCE_MAX: Duration = Duration::from_secs(30);
@@ -43,6 +44,18 @@ pub(crate) struct Place {
     pub(crate) threads: Threads,
     /// An upload's progress cannot be seen, so its time is doubled whenever that runs out.
     pub(crate) upload_seconds: AtomicU64,
+    pub(crate) writes: UsualTimes,
+    /// Until their first byte.
+    pub(crate) reads: UsualTimes,
+}
+
+/// How often a write may be sent.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Copies {
+    /// One that landed late could replace a newer object.
+    One,
+    /// It does no harm whenever it lands.
+    Any,
 }
 
 async fn within<T>(
@@ -109,7 +122,20 @@ impl Place {
             folder: None,
             threads: Threads::default(),
             upload_seconds,
+            writes: UsualTimes::default(),
+            reads: UsualTimes::default(),
         }
+    }
+
+    /// A call to a folder that hangs keeps its thread, and another would hang too.
+    async fn send<T, Request: Future<Output = object_store::Result<T>>>(
+        &self,
+        (times, bytes): (&UsualTimes, usize),
+        copies: Copies,
+        send: impl Fn() -> Request,
+    ) -> object_store::Result<T> {
+        let is_hedged = copies == Copies::Any && self.folder.is_none();
+        if is_hedged { times.hedge(bytes, send).await } else { send().await }
     }
 
     pub(crate) async fn get(
@@ -129,11 +155,15 @@ impl Place {
         path: Path,
         range: Option<Range<u64>>,
     ) -> Result<Option<Download>, Error> {
-        let get = self.untimed.get_opts(&path, GetOptions::new().with_range(range));
-        let found = match within(SILENCE_MAX, &path, get).await? {
-            Err(object_store::Error::NotFound { .. }) => return Ok(None),
-            found => found?,
+        let get = || {
+            let get = self.untimed.get_opts(&path, GetOptions::new().with_range(range.clone()));
+            get.map(|found| match found {
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                found => found.map(Some),
+            })
         };
+        let get = self.send((&self.reads, 0), Copies::Any, get);
+        let Some(found) = within(SILENCE_MAX, &path, get).await?? else { return Ok(None) };
         let size_bytes = found.range.end - found.range.start;
         let chunks = match found.payload {
             GetResultPayload::File(file, _) => chunks_of(self.threads.clone(), file, found.range),
@@ -142,12 +172,19 @@ impl Place {
         Ok(Some(Download { size_bytes, path, chunks, chunk: Bytes::new() }))
     }
 
-    pub(crate) async fn put(self: Arc<Self>, path: Path, bytes: Vec<u8>) -> Result<(), Error> {
+    pub(crate) async fn put(
+        self: Arc<Self>,
+        path: Path,
+        bytes: Vec<u8>,
+        copies: Copies,
+    ) -> Result<(), Error> {
+        let bytes = Bytes::from(bytes);
         let seconds_at = |rate| SILENCE_MAX.as_secs() + bytes.len() as u64 / rate;
         let first = seconds_at(FIRST_BYTES_PER_SECOND).min(FIRST_SECONDS_MAX);
         let seconds =
             self.upload_seconds.load(Relaxed).clamp(first, seconds_at(BYTES_PER_SECOND_MIN));
-        let put = self.untimed.put(&path, bytes.into());
+        let put = || self.untimed.put(&path, bytes.clone().into());
+        let put = self.send((&self.writes, bytes.len()), copies, put);
         let answer = within(Duration::from_secs(seconds), &path, put).await;
         if answer.is_err() {
             self.upload_seconds.fetch_max(2 * seconds, Relaxed);
@@ -195,7 +232,8 @@ mod tests {
         };
         let store = ThrottledStore::new(ChunkedStore::new(Arc::new(InMemory::new()), 1000), slow);
         let place = Arc::new(Place::of(Arc::new(store)));
-        let put = async |bytes| place.clone().put("a".into(), vec![7; bytes]).await.is_ok();
+        let put =
+            async |bytes| place.clone().put("a".into(), vec![7; bytes], Copies::Any).await.is_ok();
         for succeeds in [false, false, true, true] {
             assert_eq!(put(1 << 20).await, succeeds);
         }

@@ -14,23 +14,30 @@ use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
 /// The archive is up to a second behind anyway, so with this it has lagged by two.
-const PATIENCE: Duration = Duration::from_secs(1);
+const PATIENCE_MAX: Duration = Duration::from_secs(1);
+const PATIENCE_MIN: Duration = Duration::from_millis(100);
+/// A core packs about twenty times as fast.
+const BYTES_PER_MS_MIN: usize = 10_000;
 const REST: Duration = Duration::from_secs(60);
 
-pub(crate) static SPARE_TIME: LazyLock<SpareTime> = LazyLock::new(|| SpareTime::new(PATIENCE));
+pub(crate) static SPARE_TIME: LazyLock<SpareTime> = LazyLock::new(SpareTime::new);
+
+/// For a segment. Every cut waits for the slowest worker, and among hundreds one is always short of cores.
+pub(crate) fn patience_for(bytes: usize) -> Duration {
+    PATIENCE_MAX.min(PATIENCE_MIN + Duration::from_millis((bytes / BYTES_PER_MS_MIN) as u64))
+}
 
 type Job = Box<dyn FnOnce() + Send>;
 
 pub(crate) struct SpareTime {
     /// `None` if no thread could be started.
     idle: Option<(Sender<Job>, Thread)>,
-    patience: Duration,
     /// When the idle thread was last late. Only callers lock it.
     late_at: Mutex<Option<Instant>>,
 }
 
 impl SpareTime {
-    pub(crate) fn new(patience: Duration) -> Self {
+    pub(crate) fn new() -> Self {
         let (jobs, queued) = mpsc::channel::<Job>();
         let thread = thread::Builder::new().name("archive-idle".into()).spawn(move || {
             leaseflow_net::scheduling::be_idle();
@@ -43,20 +50,22 @@ impl SpareTime {
             }
         });
         let idle = thread.ok().map(|thread| (jobs, thread.thread().clone()));
-        Self { idle, patience, late_at: Mutex::default() }
+        Self { idle, late_at: Mutex::default() }
     }
 
     /// Blocks until `work` is done. It may be run twice at once, so it must have no effects. It may
     /// stop early once its argument is false, since its result is then dropped.
     pub(crate) fn run<T: Send + 'static>(
         &self,
+        patience: Duration,
         work: impl FnOnce(&AtomicBool) -> T + Clone + Send + 'static,
     ) -> T {
-        self.try_idly(work.clone()).unwrap_or_else(|| work(&true.into()))
+        self.try_idly(patience, work.clone()).unwrap_or_else(|| work(&true.into()))
     }
 
     fn try_idly<T: Send + 'static>(
         &self,
+        patience: Duration,
         work: impl FnOnce(&AtomicBool) -> T + Send + 'static,
     ) -> Option<T> {
         let late_at = || self.late_at.lock().expect("a panic stops the process");
@@ -70,7 +79,7 @@ impl SpareTime {
         };
         jobs.send(Box::new(job)).ok()?;
         idle.unpark();
-        let deadline = Instant::now() + self.patience;
+        let deadline = Instant::now() + patience;
         while let Some(left) = deadline.checked_duration_since(Instant::now()) {
             thread::park_timeout(left);
             if let Ok(result) = result.try_recv() {
@@ -89,6 +98,8 @@ mod tests {
 
     use super::*;
 
+    const HOUR: Duration = Duration::from_secs(3600);
+
     fn is_on_the_idle_thread() -> bool {
         thread::current().name() == Some("archive-idle")
     }
@@ -97,24 +108,23 @@ mod tests {
     fn work_is_done_in_the_idle_class() {
         const POLICY_AFTER_NAME: usize = 38;
         let stat = |_: &AtomicBool| fs::read_to_string("/proc/thread-self/stat").unwrap();
-        let stat = SpareTime::new(Duration::from_secs(3600)).run(stat);
+        let stat = SpareTime::new().run(HOUR, stat);
         let policy = stat.rsplit_once(") ").unwrap().1.split(' ').nth(POLICY_AFTER_NAME);
         assert_eq!(policy, Some("5"), "SCHED_IDLE");
     }
 
     #[test]
     fn the_caller_takes_over_from_a_starved_thread_and_then_gives_it_no_work() {
-        let mut spare_time = SpareTime::new(Duration::from_millis(10));
+        let mut spare_time = SpareTime::new();
         let starving = |is_wanted: &AtomicBool| {
             while is_on_the_idle_thread() && is_wanted.load(Ordering::Relaxed) {
                 thread::sleep(Duration::from_millis(1));
             }
             is_on_the_idle_thread()
         };
-        assert!(!spare_time.run(starving));
-        spare_time.patience = Duration::from_secs(3600);
-        assert!(!spare_time.run(|_| is_on_the_idle_thread()));
+        assert!(!spare_time.run(Duration::from_millis(10), starving));
+        assert!(!spare_time.run(HOUR, |_| is_on_the_idle_thread()));
         *spare_time.late_at.get_mut().unwrap() = Instant::now().checked_sub(REST);
-        assert!(spare_time.run(|_| is_on_the_idle_thread()));
+        assert!(spare_time.run(HOUR, |_| is_on_the_idle_thread()));
     }
 }

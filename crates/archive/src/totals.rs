@@ -18,7 +18,8 @@ use crate::error::Error;
 use crate::layout::Name;
 use crate::objects::Archive;
 use crate::packing;
-use crate::spare_time::SPARE_TIME;
+use crate::place::Copies;
+use crate::spare_time::{SPARE_TIME, patience_for};
 use crate::threads::{aside, compute};
 
 const OBJECTS_AT_ONCE: usize = 256;
@@ -63,9 +64,11 @@ impl Archive {
             (packing::pack(wanted.inspect(|it| portions.note(it)), seed), portions)
         };
         let is_long = bytes >= SPARE_TIME_BYTES_MIN;
-        let pack = move || if is_long { SPARE_TIME.run(pack) } else { pack(&true.into()) };
+        let pack = move || {
+            if is_long { SPARE_TIME.run(patience_for(bytes), pack) } else { pack(&true.into()) }
+        };
         let (object, portions) = compute(pack).await?;
-        self.put_packed(path, object).await?;
+        self.put_packed(path, object, Copies::Any).await?;
         let encoded = encode(&portions);
         if encoded.len() <= REPORTED_BYTES_MAX {
             return Ok(Some(encoded));

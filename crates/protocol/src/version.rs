@@ -94,6 +94,8 @@ impl ClusterVersion {
     pub const PREDECESSORS: Self = Self(26);
     /// The note of a check of the queues names [what it checked](crate::membership::Checked).
     pub const NAMED_CHECKS: Self = Self(26);
+    /// Several cuts are written at once, so an archive's readers look for a hole among the last.
+    pub const OVERLAPPING_CUTS: Self = Self(26);
     /// A token may have an end, a maker and prefixes. There are issuers, and an audit log.
     pub const CREDENTIALS: Self = Self(26);
     /// The archive notes each transaction's caller and each abort's keys, and has an index.

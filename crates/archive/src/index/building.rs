@@ -16,7 +16,7 @@ use crate::error::{Error, unless_lost};
 use crate::layout::{Name, PERIOD_TICKS, StoredCut};
 use crate::objects::Archive;
 use crate::packing::{self, CHECKSUM_BYTES, HEAD_BYTES};
-use crate::place::Place;
+use crate::place::{Copies, Place};
 use crate::spare_time::SpareTime;
 use crate::threads::{aside, compute};
 
@@ -31,7 +31,8 @@ const SEGMENTS_AT_ONCE: usize = 4;
 const BATCH_BYTES: usize = 1 << 20;
 
 /// It has its own idle thread, since a segment must not wait behind it.
-static SPARE_TIME: LazyLock<SpareTime> = LazyLock::new(|| SpareTime::new(Duration::from_secs(10)));
+static SPARE_TIME: LazyLock<SpareTime> = LazyLock::new(SpareTime::new);
+const PATIENCE: Duration = Duration::from_secs(10);
 
 /// Blocks, each with its marks.
 type Marked = Vec<(Site, Vec<Mark>)>;
@@ -99,7 +100,8 @@ impl Indexer {
         let all = Arc::new((mem::take(&mut self.entries), mem::take(&mut self.sites)));
         let seed = self.archive.seed(&path);
         let encode = move |_: &_| span::encode(&all.0, &all.1, seed);
-        self.archive.put_packed(path, compute(move || SPARE_TIME.run(encode)).await?).await
+        let span = compute(move || SPARE_TIME.run(PATIENCE, encode)).await?;
+        self.archive.put_packed(path, span, Copies::One).await
     }
 }
 
@@ -108,7 +110,7 @@ impl Archive {
     pub async fn want_index(&self) -> Result<(), Error> {
         match self.is_index_wanted().await? {
             true => Ok(()),
-            false => self.put_at(WANTED.into(), [(); 0]).await,
+            false => self.put_at(WANTED.into(), [(); 0], Copies::One).await,
         }
     }
 
@@ -186,7 +188,8 @@ impl Archive {
             let batch = Bytes::from(batch);
             let mark = move |_: &_| mark_blocks(&batch, next);
             let more;
-            (more, next) = compute(move || SPARE_TIME.run(mark)).await?.ok_or_else(damaged)?;
+            (more, next) =
+                compute(move || SPARE_TIME.run(PATIENCE, mark)).await?.ok_or_else(damaged)?;
             marked.extend(more);
         }
         let mut stated = Vec::new();

@@ -15,6 +15,7 @@ use crate::error::{Error, unless_lost};
 use crate::layout::{Base, Name, Pair};
 use crate::objects::Archive;
 use crate::packing;
+use crate::place::Copies;
 use crate::threads::compute;
 
 const OUTLINES_AT_ONCE: usize = 32;
@@ -71,7 +72,7 @@ impl Archive {
         let (seed, mut outline) = (self.seed(&path), Outline::default());
         let pack = move || (packing::pack(pairs.inspect(|it| outline.widen(&it.0)), seed), outline);
         let (object, outline) = compute(pack).await?;
-        self.put_packed(path, object).await.map(|()| outline)
+        self.put_packed(path, object, Copies::Any).await.map(|()| outline)
     }
 
     /// Writes the outlines of a shard's `pages`. It reads a page whose outline is not `known`.

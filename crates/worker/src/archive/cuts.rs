@@ -1,4 +1,6 @@
 //! Writing each cut that is resolved, after all that it names and before the head that names it.
+//!
+//! A round writes all that are resolved together, so it takes three round trips however many there are.
 
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
@@ -49,7 +51,7 @@ pub(super) async fn keep(shell: &Shell, archiving: &Archiving) -> Result<Infalli
             sleep(POLL_INTERVAL).await;
             continue;
         };
-        if hold.has_gone_back() {
+        if hold.has_gone_back(archive).await? {
             Audit::hurry(shell, archive, timeline).await?;
             if !is_current(&tell(shell, ArchiveRequest::Status).await) {
                 continue;
@@ -58,7 +60,7 @@ pub(super) async fn keep(shell: &Shell, archiving: &Archiving) -> Result<Infalli
         if headed.replace(Instant::now()).is_none() {
             archive.shut_others_out().await?;
         }
-        writer.write(progress).await?;
+        writer.write(progress, hold.lets_cuts_overlap()).await?;
         shell.holder.write_head(archive, hold, last).await?;
         if let Some(last) = last {
             tell(shell, ArchiveRequest::Written(timeline, last)).await;
@@ -67,7 +69,7 @@ pub(super) async fn keep(shell: &Shell, archiving: &Archiving) -> Result<Infalli
 }
 
 impl Writer<'_> {
-    async fn write(&mut self, progress: Progress) -> Result<(), Error> {
+    async fn write(&mut self, progress: Progress, may_overlap: bool) -> Result<(), Error> {
         let Self { shell, archive, timeline, .. } = *self;
         let Progress { status, written, resolved, portions, .. } = progress;
         let Some((&(first, _), &(last, _))) = resolved.first().zip(resolved.last()) else {
@@ -90,13 +92,19 @@ impl Writer<'_> {
             end_timeline(shell, timeline, loss.to_string()).await;
         }
         let (mut totals, portions) = sums?;
-        // In order, or the last cut of a cluster that died meanwhile might follow one that is missing.
+        let mut together = Vec::new();
         for ((tick, cut), portions) in resolved.into_iter().zip(portions) {
             self.save_code_of(&cut).await?;
             totals.advance(tick, &portions);
             let stored = StoredCut { cut, tokens_revision, totals: totals.clone() };
-            archive.put(timeline, Name::Cut(tick), [stored]).await?;
+            // Nothing would show that a timeline's first cut is still missing.
+            if may_overlap && (written.is_some() || tick > first) {
+                together.push((tick, stored));
+            } else {
+                archive.put(timeline, Name::Cut(tick), [stored]).await?;
+            }
         }
+        archive.put_cuts(timeline, together).await?;
         self.totals = Some((last, totals));
         Ok(())
     }

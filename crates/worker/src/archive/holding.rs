@@ -52,10 +52,19 @@ impl Hold {
     }
 
     /// Whether the archive ends before what was written to it, as an earlier copy of it does.
-    pub(super) fn has_gone_back(&self) -> bool {
-        let written = self.progress.written;
-        let is_behind = |head: &Head| (head.timeline, head.last) < (self.timeline, written);
-        written.is_some() && self.head.as_ref().map_or(self.identity.has_head, is_behind)
+    pub(super) async fn has_gone_back(&self, archive: &Archive) -> Result<bool, Error> {
+        let Some(written) = self.progress.written else { return Ok(false) };
+        let Some(head) = &self.head else { return Ok(self.identity.has_head) };
+        if head.timeline != self.timeline || head.last >= Some(written) {
+            return Ok(head.timeline < self.timeline);
+        }
+        // An earlier head that was sent twice may just have landed late.
+        Ok(archive.loss_of(self.timeline, Name::Cut(written)).await?.is_some())
+    }
+
+    /// Whether every program that can open the archive looks for a hole among its last cuts.
+    pub(super) fn lets_cuts_overlap(&self) -> bool {
+        self.identity.version >= Some(ClusterVersion::OVERLAPPING_CUTS)
     }
 }
 

@@ -1,6 +1,7 @@
 //! The archive, the change feed, and going back in time.
 
 mod audits;
+mod buckets;
 mod copies;
 mod ends;
 mod feed;

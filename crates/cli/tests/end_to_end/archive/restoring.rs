@@ -2,8 +2,6 @@
 
 use std::cell::{Cell, RefCell};
 use std::fs;
-use std::path::Path;
-use std::process::Stdio;
 use std::time::Duration;
 
 use futures::TryStreamExt;
@@ -15,11 +13,11 @@ use leaseflow_harness::Ports;
 use leaseflow_protocol::time::calendar_time;
 use reqwest::Method;
 use serde_json::json;
-use tokio::process::Command;
 
+use super::buckets::{Minio, run_with_s3};
 use super::{Replica, await_a_cut, deploy_layers, url_in};
 use crate::backup::{audit, beside, payment, small_cluster};
-use crate::harness::{Api, BINARY, Finished, Place, TestCluster, eventually};
+use crate::harness::{Api, BINARY, Place, TestCluster, eventually};
 
 pub(super) fn rfc_3339(unix_ms: u64) -> String {
     humantime::format_rfc3339_millis(calendar_time(unix_ms)).to_string()
@@ -147,28 +145,9 @@ async fn postgres_is_restored_with_every_layer_and_a_damaged_archive_changes_not
 
 #[tokio::test]
 async fn an_archive_in_s3_feeds_changes_and_is_restored() {
-    let (place, ports) = (Place::new().await, Ports::reserve(2).unwrap());
-    let installed = Path::new(BINARY).parent().unwrap().join("../s3/bin/minio");
-    let mut server = Command::new(if installed.exists() { installed } else { "minio".into() });
-    let [address, console] = [0, 1].map(|offset| format!("127.0.0.1:{}", ports.base() + offset));
-    fs::create_dir_all(place.path("s3/bucket")).unwrap();
-    server.args(["server", "s3", "--address", &address, "--console-address", &console]);
-    server.envs([("MINIO_ROOT_USER", "tester"), ("MINIO_ROOT_PASSWORD", "only-for-tests")]);
-    server.envs([("MINIO_UPDATE", "off"), ("MINIO_BROWSER", "off")]).env("HOME", place.path(""));
-    server.current_dir(place.path("")).stdout(Stdio::null()).stderr(Stdio::null());
-    let _server = server.kill_on_drop(true).spawn().expect("run `scripts/setup servers`");
-    let health = format!("http://{address}/minio/health/cluster");
-    eventually("the server", async || reqwest::get(&health).await.ok()?.error_for_status().ok())
-        .await;
-
-    let run = async |arguments: &[&str]| {
-        let mut command = Command::new(BINARY);
-        command.env("AWS_ENDPOINT_URL", format!("http://{address}")).env("AWS_ALLOW_HTTP", "true");
-        command
-            .envs([("AWS_ACCESS_KEY_ID", "tester"), ("AWS_SECRET_ACCESS_KEY", "only-for-tests")]);
-        Finished::from(command.args(arguments).current_dir(place.path("")).output().await.unwrap())
-            .succeeds()
-    };
+    let place = Place::new().await;
+    let server = Minio::start(&place).await;
+    let run = async |arguments: &[&str]| run_with_s3(&server.address, &place, arguments).await;
     run(&[
         "cluster",
         "up",

@@ -1,0 +1,37 @@
+# The archive's lag
+
+**The problem.** The goal is never to be 5 s behind. [On 300 workers](where-the-time-goes.md) the lag reached 4.8 s when calm, 12 and 19 s with a lost zone, and over 80 s when some calls to MinIO got no answer.
+A cut waits for every worker's segment, and then for three more round trips of the keeper's. So the slowest of 600 requests a second sets the lag.
+
+## A request that stalls
+
+A request was given up after 30 s. Now a second copy is sent after four times the usual time for its size, and at least half a second. That covers reads too, since the keeper reads the head before each round.
+
+| Option | Verdict |
+|---|---|
+| A shorter timeout | On a link that has slowed, nothing would ever get through. |
+| Keep every copy | A slow link would carry six of each. |
+| **Keep the first, and replace the second at intervals that double** | Chosen. The first's time raises what is usual, and a second's does not. |
+
+A copy that loses may land much later, so only objects that never change are sent twice, and the head. A late head hides a newer one until the next is written. The keeper took that for an archive that was put back,
+and would have listed the whole log before its next cut. It now looks whether the last cut is there. A folder gets no second copy, since each call that hangs keeps a thread.
+
+This does nothing for a server that answers nobody. A worker has one endpoint, so that needs a load balancer.
+
+## A slow bucket
+
+Cuts were written one at a time, so that the last one listed had no hole before it. One object for several cuts would need a new format, and every reader finds a cut by its name.
+Instead **16 are written at once, and readers look for a hole among the last 16.** The head is written after them all, so a hole that it names is a loss, and any other is the end. A listing with no hole costs no further request, and an idle archive writes what it did.
+
+What it costs: once a timeline has ended in a gap, no head names its cuts. The loss of one of its last 16 then passes for an earlier start of that gap, as the loss of its very last always did.
+The last release would stop at a hole, so cuts overlap only once `archive.json` shuts it out.
+
+A worker also gave its idle thread a whole second to pack a segment, and tried that again each minute. Among 300 busy workers one is probably always waiting so. The wait now follows the segment's size, and is 150 ms at that scale. We have not measured that by itself.
+
+## A dead worker
+
+Its tail was uploaded only once it was retired, which needs a leader in every record group. After a zone's loss that took 5 to 9 s, and the cuts that had piled up then went one at a time.
+The upload needs only the sealed journal, so it now **begins when the tenure expires**. The journal is still trimmed only after the recovery. A tenure that is exposed waits for its retirement as before, since that decides whether there is a gap.
+The keeper's death adds little: the next begins at the same expiry, and reads one cut.
+
+This is from reading the code and the recoveries' times. It has not been run on many machines.
