@@ -60,22 +60,44 @@ impl Deadlines {
         });
         let (workflow, arguments) = ("verify_look".into(), arguments.to_string().into());
         let worker = &self.workers[rand::random_range(0..self.workers.len())];
-        let sent_us = recorder.now_us();
+        let (sent_us, sent_ms) = (recorder.now_us(), unix_ms());
         let answer = worker.call(Operation::Run { workflow, arguments, id: None }, CALL_TIMEOUT);
         let Answer::Decided { outcome, .. } = answer.await else { return };
         let testimony = match &outcome {
             Outcome::Committed { result } => &result[..],
             Outcome::Aborted { message, .. } => message.as_bytes(),
         };
-        let own_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let passed_ms = unix_ms() + TOLERANCE_MS;
         let (lives, findings) = &mut *self.judged.lock();
         match serde_json::from_slice::<Option<Sighting>>(testimony) {
             Ok(Some(seen)) => {
                 recorder.count(Feature::Expiry, seen.found.is_none().into());
-                lives.observe(seen, [sent_us, recorder.now_us()], own_ms + TOLERANCE_MS, findings);
+                let seen = Sighting { now_ms: reached_ms(seen.now_ms, sent_ms, passed_ms), ..seen };
+                lives.observe(seen, [sent_us, recorder.now_us()], passed_ms, findings);
             }
             Ok(None) => {}
             Err(_) => findings.add(Anomaly::Garbage, &[], format!("a look gave {outcome:?}")),
         }
+    }
+}
+
+fn unix_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
+/// A time that had come when a job ran. A `tx.now` after the job's answer shows that its worker's
+/// clock is ahead, and one clock must end no key's life. That job is judged by when it was sent.
+fn reached_ms(tx_now_ms: u64, sent_ms: u64, passed_ms: u64) -> u64 {
+    if tx_now_ms > passed_ms { sent_ms } else { tx_now_ms }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_job_that_is_dated_after_its_answer_is_judged_by_when_it_was_sent() {
+        let reached = [900, 1500, 2000, 2001].map(|tx_now_ms| reached_ms(tx_now_ms, 1000, 2000));
+        assert_eq!(reached, [900, 1500, 2000, 1000]);
     }
 }
