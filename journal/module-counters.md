@@ -26,9 +26,11 @@ A name or a value comes from a counter if every run would repeat it, though a ru
 | It must repeat once the run's writes are in the keys | `tx.get(key) ?? EMPTY`, a map of loaded wallets, and ids from a block that a key hands out. |
 | Those writes are also tried one at a time | The same, behind `if (tx.get("paid")) abort()`. To excuse a run that then aborts would miss most real counters. |
 | A name with another word before its count is no excuse | None: `declined:ORDER`, written once the wallet is short, was taken for the next `receipt:1`, and hid the counter. `AAB-1` still excuses `AAA-1`. |
+| A number that follows both a key and the module has no such excuse, if it moves again in a third run | None: this finds `tx.get(key) + ++n` and `tx.add(key, ++n)`. A module with a copy of a key either ignores the key or agrees with it. A flag that adds to `misses` moves only once. |
+| The amount of a `take` is an effect | None: a rehearsal knows only that the key had what the real run took, so `tx.take(key, ++n)` left the same value. |
 | The earlier run may be of a neighbouring request | None: this finds `known.set(order, known.size + 1)`, which gives one request the same number twice. If a schema refuses that neighbour, as `z.enum` does `USA` for `USD`, its first 16 texts and numbers are changed one at a time. |
 
-An independent check of the first version found the lists' false alarm, and the two misses in the last rows. The tables in `tests/runtime/counters` have 88 counters and 74 sound programs, and `repeats.rs` has 30 more counters in other effects and files. All are judged rightly. The sound programs must give the same ending and keys as with the check off, under 100 seeds.
+An independent check of the first version found the lists' false alarm, and the two misses in the last rows. The tables in `tests/runtime/counters` have 88 counters and 85 sound programs, and `repeats.rs` has 39 more counters in other effects and files. All are judged rightly. The sound programs must give the same ending and keys as with the check off, under 100 seeds.
 
 ## Knowing that a module changed
 
@@ -56,11 +58,24 @@ No run with zod, `uuid`, `nanoid` or `bignumber.js` was aborted, in 1,000 each. 
 
 With rehearsals alone, `++last` would deploy, and then abort real payments for good. So `compile/counters.rs` refuses what one file shows for certain: the result of `++` on a top-level variable, on a field of an instance that the top level keeps, or in a closure that it keeps. At first any use of that result was refused, and so were a logger's line number, an LRU's tick and a guard on depth. Now the result must reach a write of `tx` or the run's result, through texts, literals, variables and returns alone. It need not be complete, and it refuses none of the sound programs. A counter that is only used as the module loads, from a named function, is refused wrongly, and needs `allowAtLoad`.
 
+## Why three kinds remain
+
+These rules were weighed against the table of sound programs, and none was built.
+
+| Rule | Why not |
+|---|---|
+| Abort a run of the user's own code that changes a number or a text of its module | That is also a memo of a rate, `hits++`, an LRU's clock and an offset into a pool. |
+| Abort if a number that keeps moving reaches a branch or an effect | A bounded cache, `order.push(key); while (order.length > 100) ...`, differs from a limit of 100 payments only in what its 101st run does. |
+| Rehearse more runs in a row | `floor(n++ / 100)` needs 101, and there is always a larger limit. Every run with a memo would pay for them all. |
+| Set the numbers that move far ahead, and rehearse once | It misses `++n === 100` and counts that are an array's length. It also makes states that no runs reach, such as an index beyond its array, so a sound payment could be aborted. |
+| Count a skipped write or an abort in the second run | `if (++n === 1) put(bonus)` makes the very effects of `if (!isReady) put(schema)`. |
+| Compare only under seeds that take the real run's branch | Given its branch, a turn that starts at random always moves the same way, and a rare prize from a pool nearly always does. Both are now in the table. |
+
 ## What gives way
 
 - Any other counter shows at its first run, in a test or in `dev`, and no longer at deploy. If it reaches production, those runs abort with no effects, and their ids keep that outcome.
 - A count that is meant to start again, as in `line:${++line}`, makes the very effects of a mistake. It is aborted until it moves into `run` or is allowed. Code from before cluster version 26 is never checked.
-- Not found: a counter that shows only in a third run, one that only makes a later run abort or skip a write, one on a branch that is chosen at random, and one that is only added to a key's own value. They are a known issue, with a test that is expected to fail.
+- Not found: a counter that shows only in a third run, one that only makes a later run abort or skip a write, and one on a branch that is chosen at random. They are a known issue, with a test that is expected to fail.
 - A word that changes once and then stays, such as `first` to `later`, passes for a cache's miss.
 - A cache whose misses are written as a number, such as `reads: 1`, makes the effects of a count, and is aborted.
 - A run that changes its module, and whose neighbour is refused, makes up to 34 more rehearsals.

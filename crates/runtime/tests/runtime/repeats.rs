@@ -157,6 +157,15 @@ fn a_counter_is_found_in_any_effect_and_beside_anything() {
         "if (tx.get('t1:paid')) return tx.add('t1:stats:repeats', 1); tx.put('t1:paid', 1); tx.put(`t1:receipt:${++n}`, a)",
         "n++; tx.put(`${tx.take('stock', 5) < 5 ? 'declined' : 'receipt'}:${n}`, a)",
         "if (tx.get(`receipt:${++n}`)) abort('taken'); tx.put(`receipt:${n}`, a)",
+        "tx.put('stock', tx.get('stock') + ++n)",
+        "tx.put('stock', tx.get('stock') - 2 + ++n)",
+        "tx.put('stock', tx.get('stock') * (++n + 1))",
+        "tx.add('fees', n += a)",
+        "tx.take('stock', ++n)",
+        "const w = tx.get('w'); w.cents += ++n; tx.put('w', w)",
+        "if (tx.get('paid')) abort('paid'); tx.put('paid', 1); tx.add('fees', ++n)",
+        "tx.put('stock', tx.get('stock') + 1); return tx.get('stock') + ++n",
+        "tx.add('fees', ++n); tx.put(crypto.randomUUID(), a)",
     ] {
         let ending = shop(&mut load_unseen(&format!("let n = 0; {}", main_with(body))), "7", 0);
         assert!(is_counter(&ending, "app"), "{body}: {ending:?}");
@@ -205,7 +214,6 @@ fn a_counter_that_the_rehearsals_cannot_show_is_found() {
         "tx.put(`batch:${Math.floor(n++ / 2)}`, a)",
         "if (++n > 1) abort('limit'); tx.put('paid', a)",
         "if (++n === 1) tx.put('bonus', a)",
-        "tx.put('stock', tx.get('stock') + ++n)",
         "if (Math.random() < 0.5) tx.put(`heads:${++n}`, a); else tx.put(`tails:${++n}`, a)",
     ]);
 }

@@ -21,6 +21,8 @@ pub(super) enum Logged {
     ExpiresAt(Option<u64>),
     /// By `add`, or by `take` if it is negative.
     Counted(i128),
+    /// What a `take` asked for.
+    Asked(u64),
     Sorted(Box<SortedCall>, Option<Value>),
     Emit(Value),
     Schedule {
@@ -123,6 +125,7 @@ impl Transaction for Logging<'_> {
 
     fn take(&mut self, key: &str, amount: u64) -> Result<Result<u64, NotACounter>, Stop> {
         let taken = self.transaction.take(key, amount)?;
+        self.log.push(key, 0, Logged::Asked(amount));
         Ok(taken.inspect(|it| self.log.push(key, 0, Logged::Counted(-i128::from(*it)))))
     }
 

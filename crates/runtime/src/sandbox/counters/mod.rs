@@ -11,7 +11,8 @@
 //!    though that run had the same. The earlier run is of this request, or else of a neighbour.
 //! 2. That is so whatever the random numbers. A pool of random bytes is no counter.
 //! 3. It is a number, or a third run has yet another. A miss that turns into a hit is no counter.
-//! 4. It stays the same once the run's writes are in the keys. A copy of a key is no counter.
+//! 4. It stays the same once the run's writes are in the keys, or it is the sum of a key and a count.
+//!    A copy of a key is no counter.
 //!
 //! So every run would repeat it, where its author expected the next. `journal/module-counters.md`
 //! has the designs that lost.
@@ -113,8 +114,7 @@ impl Rehearsals<'_> {
             suspects.retain(|place, change| again.get(place) == Some(change));
         }
         if earlier.is_none() && !suspects.values().all(differs_in_digits) {
-            self.pair(earlier, 0)?;
-            let third = self.next(self.before.clone(), None, 0).unwrap_or_default().replaced;
+            let third = self.third(earlier)?;
             suspects.retain(|place, it| differs_in_digits(it) || third.get(place) != Some(it));
         }
         if suspects.is_empty() {
@@ -123,11 +123,15 @@ impl Rehearsals<'_> {
         // Then one key at a time, since a run that finds all its work done may do nothing.
         for (round, stage) in self.before.clone().with_writes_of(after).enumerate() {
             self.guest.isolate.roll_back();
-            match self.next(stage, None, 0) {
-                Some(later) => suspects.retain(|place, change| {
-                    let moved = later.replaced.get(place);
-                    moved.is_none_or(|[_, to]| is_of_another_kind(place, change, to))
-                }),
+            match self.next(stage.clone(), None, 0) {
+                Some(later) => {
+                    let sums = self.sums(&suspects, earlier, stage, &later).unwrap_or_default();
+                    suspects.retain(|place, change| {
+                        let moved = later.replaced.get(place);
+                        sums.contains_key(place)
+                            || moved.is_none_or(|[_, to]| is_of_another_kind(place, change, to))
+                    });
+                }
                 None if round == 0 && self.left_ms() == 0 => return None,
                 None => {}
             }
@@ -136,6 +140,45 @@ impl Rehearsals<'_> {
             }
         }
         suspects.pop_first()
+    }
+
+    /// The suspects that follow both the module and a key, as `tx.get(key) + ++last` does.
+    /// `fresh` is a run on `stage` from the module as it loaded.
+    fn sums(
+        &mut self,
+        suspects: &Replaced,
+        earlier: Option<&Neighbour>,
+        stage: Stage<'_>,
+        fresh: &Comparison,
+    ) -> Option<Replaced> {
+        let mut sums = suspects.clone();
+        sums.retain(|place, [it, _]| {
+            it.parse::<f64>().is_ok() && fresh.replaced.contains_key(place)
+        });
+        if sums.is_empty() {
+            return None;
+        }
+        self.guest.isolate.roll_back();
+        self.next(self.before.clone(), earlier, 0)?;
+        let later = self.next(stage, None, 0)?;
+        sums.retain(|place, [real, second]| {
+            let same = later.same.contains(place).then_some(&*real);
+            let value = later.replaced.get(place).map(|[_, it]| it).or(same);
+            // A module with a copy of the key either ignores the key, or agrees with it.
+            value.is_some_and(|it| it != second && *it != fresh.replaced[place][1])
+        });
+        if !sums.is_empty() {
+            // A key that counts a cache's misses is added to by a flag, which moves only once.
+            let third = self.third(earlier)?;
+            sums.retain(|place, it| third.get(place) != Some(it));
+        }
+        Some(sums)
+    }
+
+    /// The places where the last of three runs in a row has not what the real run has.
+    fn third(&mut self, earlier: Option<&Neighbour>) -> Option<Replaced> {
+        self.pair(earlier, 0)?;
+        Some(self.next(self.before.clone(), None, 0).unwrap_or_default().replaced)
     }
 
     /// Makes two runs in a row from the module as it loaded. Gives the places where the first has

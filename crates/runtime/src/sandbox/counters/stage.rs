@@ -8,7 +8,7 @@ use foldhash::HashSet;
 use leaseflow_protocol::Value;
 use leaseflow_protocol::collection::{Range, SortKey};
 use leaseflow_protocol::workflow::{
-    Deadline, Schedule, Scheduled, SortedCall, Stop, Transaction, count_of,
+    Deadline, NotACounter, Schedule, Scheduled, SortedCall, Stop, Transaction, count_of,
 };
 use serde_json::{Value as Json, json};
 
@@ -31,7 +31,7 @@ pub(super) struct Stage<'a> {
     read: Values,
     written: Values,
     deadlines: BTreeMap<String, Option<Deadline>>,
-    /// Those that are in no key: events and timers.
+    /// Those that are in no key: events, timers, and the amounts of takes.
     queued: Effects,
     timers: usize,
     written_bytes: usize,
@@ -120,7 +120,8 @@ impl<'a> Stage<'a> {
                 Logged::Set(Some(value), Some(at)) => stage.set_expiring(name, value.clone(), *at),
                 Logged::Set(value, _) => stage.set(name, value.clone()),
                 Logged::Counted(added @ 0..) => stage.add(name, *added as u64).map(drop),
-                Logged::Counted(taken) => stage.take(name, -taken as u64).map(drop),
+                Logged::Counted(taken) => stage.subtract(name, -taken as u64).map(drop),
+                Logged::Asked(amount) => stage.ask(name, *amount),
                 Logged::Sorted(call, None) => stage.sorted(name, (**call).clone()).map(drop),
                 Logged::Emit(value) => stage.emit(name, value.clone()),
                 Logged::Schedule { arguments, at_ms, id, .. } => {
@@ -196,6 +197,25 @@ impl<'a> Stage<'a> {
         items.as_array_mut().expect("it was made as one").push(item);
     }
 
+    /// A key is known to have only what the real run took, so its value would not show a larger take.
+    fn ask(&mut self, key: &str, amount: u64) -> Result<(), Stop> {
+        self.queue("takes of", key, amount.into());
+        self.spend(key, &[])
+    }
+
+    fn subtract(&mut self, key: &str, amount: u64) -> Result<Result<u64, NotACounter>, Stop> {
+        let Ok(count) = count_of(self.get(key)?.as_deref()) else { return Ok(Err(NotACounter)) };
+        let taken = count.clamp(0, amount.into());
+        if taken > 0 {
+            let left = (count - taken).to_string().into();
+            match self.expires_at(key)? {
+                Some(unix_ms) => self.set_expiring(key, left, Deadline::At { unix_ms })?,
+                None => self.set(key, Some(left))?,
+            }
+        }
+        Ok(Ok(taken as u64))
+    }
+
     fn range(&self, name: &str, range: &Range) -> Value {
         let is_within = |key: &SortKey| (&*range.start..&*range.end).contains(&key.encoded());
         let all = self.read.iter().chain(&self.written).filter(|((it, _), _)| it == name);
@@ -242,6 +262,11 @@ impl Transaction for Stage<'_> {
     fn set_expiring(&mut self, key: &str, value: Value, deadline: Deadline) -> Result<(), Stop> {
         self.deadlines.insert(key.to_owned(), Some(deadline));
         self.write((key.to_owned(), None), Some(value))
+    }
+
+    fn take(&mut self, key: &str, amount: u64) -> Result<Result<u64, NotACounter>, Stop> {
+        self.ask(key, amount)?;
+        self.subtract(key, amount)
     }
 
     fn expires_at(&mut self, key: &str) -> Result<Option<u64>, Stop> {
