@@ -15,4 +15,4 @@
 
 **Zones** come from the pod's own label, which Kubernetes copies from its machine. A StatefulSet for each zone would work on older versions, but would rename every pod and volume.
 
-**Not built yet:** clients that use every address of a name. Until then the workers' service is not headless, and one client uses one worker.
+**The headless service is a second one**, so that [clients find every worker](every-address.md). A service's address cannot be taken away, so the move from the manifests would have had to delete the first under its clients.

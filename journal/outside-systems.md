@@ -5,7 +5,7 @@ An independent check beside other systems found these. Each has a test, but for 
 | Found | Cause | Now | Also considered |
 |---|---|---|---|
 | A lookup of 2.5 s barred every new client | A greeting had 2 s for the lookup and all addresses, and one silence counted as a wrong address | Silence is tried again until the call's timeout, and a greeting's time doubles up to 16 s. Commands share a lookup that is under way. | Keeping the lookup in each SDK needs a resolver of its own in four languages. |
-| A dead first address barred Python and Go | They dial in turn | They race addresses, 250 ms apart | The JDK's HTTP client has no way to choose an address, so Java still uses the first. An address that accepts and then hangs bars every client. |
+| A dead first address barred Python and Go | They dial in turn | They race addresses, 250 ms apart | That left Java, and an address that accepts and then hangs. [Racing greetings](every-address.md) has replaced it. |
 | An intermediate alone in `ca.pem` barred TypeScript and Python | OpenSSL wants a self-signed root | They allow a partial chain. Node has that option from 20.18. | |
 | A root expired with no warning | The metric covered only `node.pem` | It takes the latest expiry of the authorities that vouch for the node, if that is earlier | Matching by issuer's name would confuse two authorities in a rotation. |
 | No page with every worker down | No rule read an absent series | `absent(leaseflow_ready == 1)` pages | |

@@ -6,6 +6,7 @@ import os
 import random
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import threading
@@ -16,7 +17,7 @@ from pathlib import Path
 import pytest
 import yaml
 from kubernetes_validate.utils import all_versions, validate
-from leaseflow import Client
+from leaseflow import Client, _host, _worker
 
 from pods import PATIENCE_S, Cluster, until
 
@@ -104,8 +105,8 @@ def cluster(tmp_path, monkeypatch):
     monkeypatch.setenv("PATH", f"{tmp_path}:{os.environ['PATH']}")
     monkeypatch.setenv("CLUSTER", str(tmp_path))
     cluster = Cluster(tmp_path)
-    # A client reaches a pod through the service's name, which here has no DNS.
-    hosts = ",".join(["leaseflow", *map(cluster.address, WORKERS)])
+    # Commands have no DNS here, so they use one pod's address.
+    hosts = f"leaseflow-workers,{cluster.address(WORKERS[0])}"
     names = ["store=leaseflow-store", f"worker={hosts}", "operator"]
     run(PROGRAM, "certs", "issue", *names, cwd=tmp_path)
     cluster.apply(render())
@@ -117,8 +118,56 @@ def cluster(tmp_path, monkeypatch):
         assert until(lambda: all(map(cluster.is_ready, STORES + WORKERS)))
         yield cluster
     finally:
-        for pod in STORES + WORKERS:
-            cluster.stop(pod, signal.SIGKILL)
+        for pid_file in tmp_path.glob("*/pid"):
+            cluster.stop(pid_file.parent.name, signal.SIGKILL)
+
+
+@pytest.fixture
+def service(cluster, monkeypatch):
+    """The pods that the workers' headless service gives for its name."""
+    assert named(render(), "Service", "leaseflow-workers")["spec"]["clusterIP"] == "None"
+    pods, look_up = list(WORKERS), socket.getaddrinfo
+
+    def serve(name, *args, **options):
+        hosts = map(cluster.address, list(pods)) if name == "leaseflow-workers" else [name]
+        return [it for host in hosts for it in look_up(host, *args, **options)]
+
+    monkeypatch.setattr(socket, "getaddrinfo", serve)
+    return pods
+
+
+def deploy(cluster):
+    """Gives an operator's flags, and a maker of clients that have the service's name alone."""
+    certs = cluster.folder / "certs"
+    operator = ["--url", cluster.url(WORKERS[0]), "--tls-dir", certs / "nodes/operator"]
+    run(PROGRAM, "deploy", ROOT / "sdk/typescript/test/workflows.ts", *operator)
+    token = run(PROGRAM, "tokens", "create", "app", "--scopes", "run,read", *operator).strip()
+    options = {"token": token, "ca_file": certs / "ca.pem", "timeout_s": PATIENCE_S}
+    return operator, lambda: Client("https://leaseflow-workers:7400", **options)
+
+
+def test_running_clients_spread_over_workers_that_are_added(cluster, service, monkeypatch):
+    _, connect = deploy(cluster)
+    used, attempt = set(), _worker.Worker.attempt
+    monkeypatch.setattr(
+        _worker.Worker, "attempt", lambda it, *args: used.add(it.ip) or attempt(it, *args)
+    )
+    monkeypatch.setattr(_host, "LOOKUP_INTERVAL_S", 0.1)
+    # That a worker draws none of so many is as likely as 1 in 10^10.
+    clients, counts = [connect() for _ in range(80)], itertools.count(1)
+
+    def all_are_used():
+        for client in clients:
+            assert client.run("increment", {"keys": ["paid"]}) == [next(counts)]
+        return used == set(map(cluster.address, service))
+
+    service.pop()
+    assert until(all_are_used)
+    cluster.start("leaseflow-worker-3")
+    service += [WORKERS[2], "leaseflow-worker-3"]
+    assert until(all_are_used)
+    for client in clients:
+        client.close()
 
 
 def upgrade(cluster, *settings):
@@ -131,21 +180,15 @@ def upgrade(cluster, *settings):
     return done.returncode == 0, len(set(map(cluster.pid, STORES)) - before)
 
 
-def test_an_upgrade_under_load_loses_no_payment_and_restarts_no_node_while_one_is_down(cluster):
-    operator = [
-        "--url",
-        cluster.url(WORKERS[0]),
-        "--tls-dir",
-        cluster.folder / "certs/nodes/operator",
-    ]
-    run(PROGRAM, "deploy", ROOT / "sdk/typescript/test/workflows.ts", *operator)
+def test_an_upgrade_under_load_loses_no_payment_and_restarts_no_node_while_one_is_down(
+    cluster, service
+):
+    operator, connect = deploy(cluster)
     assert "zone-2" in run(PROGRAM, "status", "--json", *operator)
-    token = run(PROGRAM, "tokens", "create", "app", "--scopes", "run,read", *operator).strip()
-    urls, ca_file = list(map(cluster.url, WORKERS)), str(cluster.folder / "certs/ca.pem")
     has_ended = threading.Event()
 
     def pay(key):
-        with Client(urls, token=token, ca_file=ca_file, timeout_s=PATIENCE_S) as client:
+        with connect() as client:
             for count in itertools.count(1):
                 assert client.run("increment", {"keys": [key]}) == [count]
                 if has_ended.wait(0.005):

@@ -50,13 +50,12 @@ type Config struct {
 
 // Client is a client of a whole cluster. Make one, and share it between goroutines.
 type Client struct {
-	workers []*worker
+	hosts []*host
 	// Staying with one worker keeps this client's keys together. Clients start apart.
 	preferred atomic.Int64
 	budget    retryBudget
 	routes    routes
 	timeout   time.Duration
-	transport *http.Transport
 	life      context.Context
 	end       context.CancelFunc
 	// needed is the patience that receiving, and opening the feed, have lately needed. A loop that
@@ -94,24 +93,27 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{timeout: or(config.Timeout, timeoutDefault), transport: newTransport(caFile, trust)}
+	c := &Client{timeout: or(config.Timeout, timeoutDefault)}
+	dialling := func(ip string) *http.Transport { return newTransport(ip, caFile, trust) }
 	c.life, c.end = context.WithCancel(context.Background())
 	for _, address := range config.URLs {
-		w, err := newWorker(c.life, strings.TrimSpace(address), c.transport, file, config)
+		w, err := newWorker(c.life, strings.TrimSpace(address), dialling, file, config)
 		if err != nil {
 			return nil, err
 		}
-		c.workers = append(c.workers, w)
+		c.hosts = append(c.hosts, newHost(w))
 	}
-	c.routes.workers = c.workers
-	c.preferred.Store(int64(randomFraction() * float64(len(c.workers))))
+	c.routes.hosts = c.hosts
+	c.preferred.Store(int64(randomBelow(len(c.hosts))))
 	return c, nil
 }
 
 // Close closes the client's connections. A call that was in flight may end as unknown.
 func (c *Client) Close() error {
 	c.end()
-	c.transport.CloseIdleConnections()
+	for _, h := range c.hosts {
+		h.closeIdle()
+	}
 	return nil
 }
 

@@ -149,8 +149,8 @@ func (c *Client) settle(ctx context.Context, r *request) (answer, error) {
 		}
 		return answer{}, &UnknownError{Code: code, Message: message, ID: *or(r.id, &ID{}), cause: cause}
 	}
-	routed, isRouted := c.routes.choose(r)
-	failures := map[*worker]string{}
+	routed, routedIndex := c.routes.choose(r)
+	failures := map[*host]string{}
 	var a answer
 	hasMetSilence := false
 	for {
@@ -162,16 +162,26 @@ func (c *Client) settle(ctx context.Context, r *request) (answer, error) {
 			return fail("interrupted", "the client is closed", net.ErrClosed)
 		}
 		index := int(c.preferred.Load())
-		if isRouted {
-			index = routed
+		if routed != nil {
+			index = routedIndex
 		}
-		index = (index + overloads/overloadTries) % len(c.workers)
-		w := c.workers[index]
+		turn := overloads / overloadTries
+		index = (index + turn) % len(c.hosts)
+		h, shift := c.hosts[index], turn/len(c.hosts)
+		w := h.pick(shift)
+		if routed != nil && turn == 0 {
+			w = routed
+		}
 		// With no token the last answer stands, for another pause.
 		isSent := overloads == 0 || c.budget.take()
 		sent := time.Now()
 		if isSent {
-			a = w.attempt(ctx, r, patience, deadline)
+			if w == nil {
+				w, a = h.reach(ctx, shift, deadline)
+			}
+			if w != nil {
+				a = w.attempt(ctx, r, patience, deadline)
+			}
 			r.isNewID = false
 		}
 		if a.advice != nil {
@@ -207,13 +217,13 @@ func (c *Client) settle(ctx context.Context, r *request) (answer, error) {
 			}
 		} else {
 			// Requests that fail together move the preference only once.
-			c.preferred.CompareAndSwap(int64(index), int64((index+1)%len(c.workers)))
-			c.routes.forget(w)
-			isRouted, overloads, pause = false, 0, lesser(pause, pauseMax)
+			c.preferred.CompareAndSwap(int64(index), int64((index+1)%len(c.hosts)))
+			h.moveOnFrom(w)
+			routed, overloads, pause = nil, 0, lesser(pause, pauseMax)
 		}
-		failures[w] = a.Message
+		failures[h] = a.Message
 		jittered := time.Duration(float64(pause) * (1 + randomFraction()) / 2)
-		isOutOfTime, hasTriedAll := time.Until(deadline) <= jittered, len(failures) == len(c.workers)
+		isOutOfTime, hasTriedAll := time.Until(deadline) <= jittered, len(failures) == len(c.hosts)
 		var cause error
 		if isOutOfTime {
 			cause = context.DeadlineExceeded
@@ -226,7 +236,7 @@ func (c *Client) settle(ctx context.Context, r *request) (answer, error) {
 			return fail(a.Code, a.Message, cause)
 		}
 		// A worker that has not been tried is no reason to wait.
-		if !hasTriedAll && !w.hasAnswered.Load() {
+		if !hasTriedAll && !h.hasAnswered.Load() {
 			continue
 		}
 		sleep(ctx, jittered)
@@ -242,15 +252,15 @@ func (c *Client) settle(ctx context.Context, r *request) (answer, error) {
 
 // hasAnswered reports whether the cluster is known to be there, and so is worth waiting for.
 func (c *Client) hasAnswered() bool {
-	for _, w := range c.workers {
-		if w.hasAnswered.Load() {
+	for _, h := range c.hosts {
+		if h.hasAnswered.Load() {
 			return true
 		}
 	}
 	return false
 }
 
-func unreachable(failures map[*worker]string) string {
+func unreachable(failures map[*host]string) string {
 	var places []string
 	for _, message := range failures {
 		places = append(places, message)

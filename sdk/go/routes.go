@@ -1,7 +1,8 @@
 // Where runs end up, learned from the advice that comes with a forwarded one's answer.
 //
 // Any worker takes any request, so a wrong route costs a hop and nothing else. Advice counts
-// only for a URL that the client was given, so the token goes nowhere new.
+// only for a URL that the client was given, or an address of its host, so the token goes
+// nowhere new.
 
 package leaseflow
 
@@ -30,16 +31,16 @@ type advice struct {
 
 type route struct {
 	index     int
+	worker    *worker
 	strength  uint64
 	learnedAt time.Time
 }
 
 type routes struct {
-	workers []*worker
+	hosts []*host
 
-	mutex    sync.RWMutex
-	learned  map[pattern]route
-	failedAt map[*worker]time.Time
+	mutex   sync.RWMutex
+	learned map[pattern]route
 }
 
 func (r *routes) learn(a *advice) {
@@ -48,51 +49,46 @@ func (r *routes) learn(a *advice) {
 		delete(r.learned, a.pattern)
 		r.mutex.Unlock()
 	}
-	for index, w := range r.workers {
-		if w.url != strings.TrimSuffix(a.url, "/") {
+	for index, h := range r.hosts {
+		w := h.find(strings.TrimSuffix(a.url, "/"))
+		if w == nil {
 			continue
 		}
 		r.mutex.Lock()
 		if r.learned == nil || len(r.learned) >= routesMax {
 			r.learned = map[pattern]route{}
 		}
-		r.learned[a.pattern] = route{index, a.strength, time.Now()}
+		r.learned[a.pattern] = route{index, w, a.strength, time.Now()}
 		r.mutex.Unlock()
 	}
 }
 
-// forget drops every route to a worker that has failed a request.
-func (r *routes) forget(w *worker) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.failedAt == nil {
-		r.failedAt = map[*worker]time.Time{}
-	}
-	r.failedAt[w] = time.Now()
-}
-
-// choose gives the index of the worker that the strongest route names. A run never waits for a
+// choose gives the strongest route's worker, and the index of its host. A run never waits for a
 // connection to it, since others may reach a worker that this client cannot.
-func (r *routes) choose(run *request) (index int, isKnown bool) {
+func (r *routes) choose(run *request) (routed *worker, index int) {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	if run.verb != verbRun || len(r.learned) == 0 {
-		return 0, false
+		return nil, 0
 	}
 	var best route
 	eachValue(run.body[:lesser(len(run.body), searchedBytesMax)], func(member, value []byte) {
 		found, isFound := r.learned[pattern{run.subject, string(member), string(value)}]
-		isFresh := isFound && time.Since(found.learnedAt) < routeLifetime &&
-			found.learnedAt.After(r.failedAt[r.workers[found.index]])
-		if isFresh && (!isKnown || found.strength > best.strength) {
-			best, isKnown = found, true
+		if isFound && found.isFresh() && (best.worker == nil || found.strength > best.strength) {
+			best = found
 		}
 	})
-	if !isKnown {
-		return 0, false
+	if best.worker != nil {
+		if open, _ := best.worker.connect(); open != nil {
+			return best.worker, best.index
+		}
 	}
-	open, _ := r.workers[best.index].connect()
-	return best.index, open != nil
+	return nil, 0
+}
+
+func (r route) isFresh() bool {
+	failedAt := r.worker.failedAt.Load()
+	return time.Since(r.learnedAt) < routeLifetime && (failedAt == nil || r.learnedAt.After(*failedAt))
 }
 
 // eachValue visits the strings and runs of digits in compact JSON, each with the name of the

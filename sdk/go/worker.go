@@ -1,8 +1,5 @@
 // One worker's address, and one attempt at it.
 //
-// Nothing is sent to an address until it has answered as a worker does. So a wrong address is
-// told from a lost answer, and certainly had no effects.
-//
 // A request goes by the batched protocol if it can, and otherwise by plain HTTP. That is chosen
 // before any of it is sent, so an attempt is never more than one copy.
 
@@ -16,8 +13,10 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"net"
 	"net/http"
 	"net/http/httptrace"
+	"net/netip"
 	"net/url"
 	"regexp"
 	"strconv"
@@ -46,30 +45,36 @@ var errNotAWorker = errors.New("it is not a Leaseflow worker")
 // plainName is one in which no proxy finds anything to tidy.
 var plainName = regexp.MustCompile(`^[a-z0-9_-]+([.:][a-z0-9_-]+)*$`)
 
+// settings are what the workers behind one URL share.
+type settings struct {
+	url, name, token string
+	parsed           *url.URL
+	tokenFile        *tokenFile
+	isBatching       bool
+	newTransport     func(ip string) *http.Transport
+	life             context.Context
+}
+
 type worker struct {
-	url, token  string
-	tokenFile   *tokenFile
-	isBatching  bool
-	transport   *http.Transport
-	life        context.Context
+	settings
+	// ip is empty if this only stands for its URL's name. place is what a message calls it.
+	ip, ipURL, place string
+	transport        *http.Transport
+	// failedAt is when it last failed a request. Routes from before then are void.
+	failedAt    atomic.Pointer[time.Time]
 	hasAnswered atomic.Bool
 	connection  atomic.Pointer[connection]
 
 	mutex    sync.Mutex
-	greeting *greeting
-	// greetingPatience doubles after each silence, since a name may be slow to look up.
+	greeting *inquiry
+	// greetingPatience doubles after each silence, since the way there may be slow.
 	greetingPatience time.Duration
 	upgrading        chan struct{}
 	// retryAt is set while the last upgrade has failed: when to try another.
 	retryAt time.Time
 }
 
-type greeting struct {
-	done    chan struct{}
-	failure answer
-}
-
-func newWorker(life context.Context, address string, transport *http.Transport, file *tokenFile, config Config) (*worker, error) {
+func newWorker(life context.Context, address string, newTransport func(string) *http.Transport, file *tokenFile, config Config) (*worker, error) {
 	parsed, err := url.Parse(address)
 	if err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Host == "" {
 		message := fmt.Sprintf("%q is not a worker's URL, such as %s", address, urlDefault)
@@ -80,19 +85,37 @@ func newWorker(life context.Context, address string, transport *http.Transport, 
 		// Only a secured worker takes a token, so one sent in the clear could only be stolen.
 		config.Token, file = "", nil
 	}
-	return &worker{url: root, token: config.Token, tokenFile: file, isBatching: !config.DisableBatching, transport: transport, life: life}, nil
+	shared := settings{root, parsed.Hostname(), config.Token, parsed, file, !config.DisableBatching, newTransport, life}
+	w := &worker{settings: shared, place: root}
+	if _, err := netip.ParseAddr(w.name); err == nil {
+		w.ip, w.ipURL, w.transport = w.name, root, newTransport(w.name)
+	}
+	return w, nil
+}
+
+// at gives the worker at one of the addresses of the URL's name.
+func (s settings) at(ip string) *worker {
+	authority := strings.TrimSuffix(net.JoinHostPort(ip, s.parsed.Port()), ":")
+	ipURL := strings.Replace(s.url, "://"+s.parsed.Host, "://"+authority, 1)
+	return &worker{settings: s, ip: ip, ipURL: ipURL, place: s.url + " (" + ip + ")", transport: s.newTransport(ip)}
+}
+
+func (w *worker) forgetRoutes() {
+	now := time.Now()
+	w.failedAt.Store(&now)
+}
+
+// retire closes its connections, once their calls have had time to end.
+func (w *worker) retire() {
+	sleep(w.life, idleTimeout)
+	if c := w.connection.Load(); c != nil {
+		c.close(errors.New("its name no longer has that address"))
+	}
+	w.transport.CloseIdleConnections()
 }
 
 // attempt gives the worker's answer, or one that stands for there being none.
 func (w *worker) attempt(ctx context.Context, r *request, patience time.Duration, deadline time.Time) answer {
-	if !w.hasAnswered.Load() {
-		g := w.greet()
-		if !await(ctx, g.done, time.Until(deadline)) {
-			return w.silence(context.DeadlineExceeded, false)
-		} else if !w.hasAnswered.Load() {
-			return g.failure
-		}
-	}
 	if w.tokenFile != nil {
 		return w.tokenFile.attempt(ctx, w, r, patience, deadline)
 	}
@@ -134,13 +157,13 @@ func (w *worker) attemptGreeted(ctx context.Context, r *request, patience time.D
 
 // greet checks that a worker is there, by how it refuses a call that does not exist.
 // Calls that start together share one greeting.
-func (w *worker) greet() *greeting {
+func (w *worker) greet() *inquiry {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.greeting != nil {
 		return w.greeting
 	}
-	g := &greeting{done: make(chan struct{})}
+	g := &inquiry{done: make(chan struct{})}
 	w.greeting = g
 	patience := or(w.greetingPatience, greetingTimeout)
 	go func() {
@@ -309,9 +332,9 @@ func (w *worker) roundTrip(ctx context.Context, method, path string, header http
 }
 
 func (w *worker) silence(err error, mayHaveArrived bool) answer {
-	a := answer{Status: "refused", Code: "unavailable", Message: w.url + ": " + err.Error()}
+	a := answer{Status: "refused", Code: "unavailable", Message: w.place + ": " + err.Error()}
 	if errors.Is(err, context.DeadlineExceeded) {
-		a.Code, a.Message = "timeout", w.url+": it did not answer in time"
+		a.Code, a.Message = "timeout", w.place+": it did not answer in time"
 	}
 	if mayHaveArrived {
 		a.Status = "unknown"

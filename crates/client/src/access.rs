@@ -8,7 +8,8 @@ use serde::Serialize;
 use serde::de::IgnoredAny;
 
 use crate::admin::target;
-use crate::{Client, Connection, Credentials, Download, Error};
+use crate::hosts::{Host, ask_the_system};
+use crate::{Client, Credentials, Download, Error};
 
 impl Client {
     /// Makes an access token, and gives its secret. Nothing can show that again.
@@ -45,8 +46,8 @@ impl Client {
     /// A client for signing in. It shows no credential, and so does not connect until it is used.
     pub fn for_signing_in(urls: &[String], credentials: &Credentials) -> Result<Self, Error> {
         let anybody = Credentials { token: None, token_file: None, ..credentials.clone() };
-        let connections = urls.iter().map(|url| Connection::new_with(url, &anybody));
-        Ok(Self::over(connections.collect::<Result<_, _>>()?, 0))
+        let hosts = urls.iter().map(|url| Host::new(url, &anybody, &ask_the_system()));
+        Ok(Self::over(hosts.collect::<Result<_, _>>()?, 0))
     }
 
     /// Begins to sign a person in, at the issuer with this name or at the first that can.

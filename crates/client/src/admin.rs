@@ -165,9 +165,9 @@ impl Client {
     pub async fn view(&self) -> Result<View, Error> {
         let deadline = Instant::now() + self.timeout;
         loop {
-            let is_one_joining = AtomicBool::new(false);
+            let (pool, is_one_joining) = (self.pool(), AtomicBool::new(false));
             let view_at = |endpoint| self.view_at(endpoint, deadline, &is_one_joining);
-            let answer = self.at_any_worker(deadline, true, view_at, |_| true).await;
+            let answer = self.at_any_worker(&pool, deadline, true, view_at, |_| true).await;
             if answer.is_ok() || !is_one_joining.into_inner() {
                 return answer;
             } else if Instant::now() + JOIN_POLL_INTERVAL >= deadline {
@@ -396,8 +396,8 @@ impl Client {
     }
 
     /// `condition` is a header.
-    pub(crate) async fn request_if<'a>(
-        &'a self,
+    pub(crate) async fn request_if(
+        &self,
         condition: Option<(&str, u64)>,
         method: Method,
         path: &str,
@@ -405,8 +405,9 @@ impl Client {
     ) -> Result<Response, Error> {
         let (body, may_repeat, deadline) =
             (body.into(), may_be_repeated(&method, path), Instant::now() + self.timeout);
-        let ask = |endpoint: &'a Endpoint| {
-            let mut request = endpoint.request(method.clone(), path).body(body.clone());
+        let pool = self.pool();
+        let ask = |endpoint| {
+            let mut request = Endpoint::request(endpoint, method.clone(), path).body(body.clone());
             if let Some((header, seen)) = condition {
                 request = request.header(header, seen);
             }
@@ -417,7 +418,7 @@ impl Client {
             Error::Unknown(_) => may_repeat,
             error => matches!(error, Error::Address(_)),
         };
-        self.at_any_worker(deadline, may_repeat, ask, may_go_on).await
+        self.at_any_worker(&pool, deadline, may_repeat, ask, may_go_on).await
     }
 
     async fn attempt(

@@ -14,6 +14,7 @@ use futures::{FutureExt, StreamExt};
 use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
 
 use crate::endpoint::{CONNECT_TIMEOUT, Endpoint};
+use crate::hosts::{Host, LookUp, Workers, ask_the_system};
 use crate::pace::Pace;
 use crate::table::TIMEOUT_MAX;
 use crate::{
@@ -31,6 +32,8 @@ const OVERLOAD_PAUSE_MAX: Duration = Duration::from_secs(2);
 /// A request leaves an overloaded worker after this many tries. The client stays, since
 /// moving all of its keys is more work for a cluster that has too much.
 const OVERLOAD_TRIES: usize = 3;
+/// However many addresses a name has, a read's time is cut into no more shares for those.
+const ADDRESS_SHARES_MAX: usize = 4;
 
 /// A new id that no other client will make, first sent now. Keep all of it for retries.
 pub fn new_id() -> Id {
@@ -38,9 +41,11 @@ pub fn new_id() -> Id {
 }
 
 /// A client that makes ids, and retries under them on other workers. Cheap to clone.
+///
+/// Each address of a URL's host is a worker. Names are looked up again every 10 s.
 #[derive(Clone)]
 pub struct Client {
-    pool: Arc<Pool>,
+    workers: Arc<Workers>,
     preferred: Arc<AtomicUsize>,
     budget: Arc<RetryBudget>,
     pace: Arc<Pace>,
@@ -58,12 +63,19 @@ impl Client {
         urls: impl IntoIterator<Item = impl AsRef<str>>,
         credentials: &Credentials,
     ) -> Result<Self, Error> {
-        let connections =
-            urls.into_iter().map(|url| Connection::new_with(url.as_ref(), credentials));
-        let mut connections = connections.collect::<Result<Vec<_>, _>>()?;
-        let (index, open) = open_any(&connections).await?;
-        connections[index] = open;
-        Ok(Self::over(connections, index))
+        Self::connect_resolving(urls, credentials, ask_the_system()).await
+    }
+
+    /// Like [`Client::connect_with`], with a name server of the caller's own.
+    pub async fn connect_resolving(
+        urls: impl IntoIterator<Item = impl AsRef<str>>,
+        credentials: &Credentials,
+        look_up: LookUp,
+    ) -> Result<Self, Error> {
+        let hosts = urls.into_iter().map(|url| Host::new(url.as_ref(), credentials, &look_up));
+        let mut hosts = hosts.collect::<Result<Vec<_>, _>>()?;
+        let index = open_any(&mut hosts).await?;
+        Ok(Self::over(hosts, index))
     }
 
     /// Like [`Client::connect_with`], but silence does not show that an address is wrong, and is
@@ -85,20 +97,26 @@ impl Client {
     }
 
     /// One that asks the worker at `index` first.
-    pub(crate) fn over(connections: Vec<Connection>, index: usize) -> Self {
+    pub(crate) fn over(hosts: Vec<Host>, index: usize) -> Self {
+        let preferred = Arc::new(AtomicUsize::new(index));
         Self {
-            pool: Arc::new(Pool::new(connections)),
-            preferred: Arc::new(AtomicUsize::new(index)),
+            workers: Arc::new(Workers::follow(hosts, preferred.clone())),
+            preferred,
             budget: Arc::default(),
             pace: Arc::default(),
             timeout: Duration::from_millis(TIMEOUT_MS_DEFAULT.into()),
         }
     }
 
+    pub(crate) fn pool(&self) -> Arc<Pool> {
+        self.workers.pool()
+    }
+
     /// Fails if its URLs lead to more than one cluster, since each call would go to any of them.
     /// A worker that is silent for a second is passed over.
     pub async fn check_is_of_one_cluster(&self) -> Result<(), Error> {
-        let connections @ [_, _, ..] = self.pool.connections() else { return Ok(()) };
+        let pool = self.pool();
+        let connections @ [_, _, ..] = pool.connections() else { return Ok(()) };
         let ask = async |connection: &Connection| {
             let link = tokio::time::timeout(ATTEMPT_TIMEOUT_FIRST, connection.endpoint().open());
             Some((connection.url().to_owned(), link.await.ok()?.ok()?.cluster()?))
@@ -120,7 +138,7 @@ impl Client {
     /// This is how work with no keys in common is spread over a cluster.
     pub fn shifted(&self, places: usize) -> Self {
         let preferred = self.preferred.load(Ordering::Relaxed);
-        let count = self.pool.connections().len();
+        let count = self.pool().connections().len();
         Self { preferred: Arc::new(((preferred + places % count) % count).into()), ..self.clone() }
     }
 
@@ -181,11 +199,11 @@ impl Client {
         };
         let (mut pause, mut may_have_run, mut overloads) = (PAUSE_FIRST, false, 0);
         loop {
-            let index = (self.preferred.load(Ordering::Relaxed) + overloads / OVERLOAD_TRIES)
-                % self.pool.connections().len();
+            let (pool, index) = self.choose(overloads / OVERLOAD_TRIES);
             let timeout = patience.min(deadline.saturating_duration_since(Instant::now()));
             let timed = crossing.as_ref().map(|crossing| (crossing, Instant::now()));
-            let answer = self.call_and_confirm(index, operation.clone(), is_new_id, timeout).await;
+            let answer =
+                call_and_confirm(&pool, index, operation.clone(), is_new_id, timeout).await;
             is_new_id = false;
             match (timed, &answer) {
                 (Some((crossing, _)), Answer::Unknown(Problem { code: Code::Timeout, .. })) => {
@@ -220,7 +238,7 @@ impl Client {
                 overloads += 1;
                 pause = pause.clamp(OVERLOAD_PAUSE_FIRST, OVERLOAD_PAUSE_MAX);
             } else {
-                self.move_on_from(index);
+                self.move_on_from(&pool, index);
                 (overloads, pause) = (0, pause.min(PAUSE_MAX));
             }
             loop {
@@ -244,56 +262,52 @@ impl Client {
         }
     }
 
-    /// A batch is confirmed only here, so none is once its caller has stopped waiting.
-    async fn call_and_confirm(
-        &self,
-        index: usize,
-        operation: Operation,
-        is_new_id: bool,
-        timeout: Duration,
-    ) -> Answer {
-        let began = Instant::now();
-        let mut answer = self.pool.call_marked(index, operation, is_new_id, timeout).await;
-        while let Answer::Held(nonce) = answer {
-            let left = timeout.saturating_sub(began.elapsed());
-            // Its keys are held meanwhile, and on a narrow link other batches take seconds to pass.
-            let express = self.pool.connections()[index].express();
-            answer = express.call(Operation::Confirm(nonce), left).await;
-        }
-        answer
+    /// The worker that is `shift` after the preferred one.
+    fn choose(&self, shift: usize) -> (Arc<Pool>, usize) {
+        let pool = self.pool();
+        let index = (self.preferred.load(Ordering::Relaxed) + shift) % pool.connections().len();
+        (pool, index)
     }
 
     /// Requests that fail together move the preference only once.
-    fn move_on_from(&self, index: usize) {
-        self.move_on(index, (index + 1) % self.pool.connections().len());
+    fn move_on_from(&self, pool: &Pool, index: usize) {
+        self.move_on(pool, index, index + 1);
+        self.workers.look_again_soon();
     }
 
-    fn move_on(&self, from: usize, to: usize) {
-        let _ = self.preferred.compare_exchange(from, to, Ordering::Relaxed, Ordering::Relaxed);
+    fn move_on(&self, pool: &Pool, from: usize, to: usize) {
+        let count = pool.connections().len();
+        let moved = |it: usize| (it % count == from).then_some(to % count);
+        _ = self.preferred.fetch_update(Ordering::Relaxed, Ordering::Relaxed, moved);
     }
 
     /// Asks one worker after another, the preferred one first, until `deadline` or an answer that
     /// ends the search. A frozen worker would use up all the time, so once one has had its share of
     /// that, a read asks the next as well.
     pub(crate) async fn at_any_worker<'a, T, F: Future<Output = Result<T, Error>>>(
-        &'a self,
+        &self,
+        pool: &'a Pool,
         deadline: tokio::time::Instant,
         is_read: bool,
         ask: impl Fn(&'a Endpoint) -> F,
         may_go_on: impl Fn(&Error) -> bool,
     ) -> Result<T, Error> {
-        let (connections, first) =
-            (self.pool.connections(), self.preferred.load(Ordering::Relaxed));
+        let connections = pool.connections();
+        let first = self.preferred.load(Ordering::Relaxed) % connections.len();
+        let shares = connections.len().min(self.workers.url_count.max(ADDRESS_SHARES_MAX));
         let ask = |index: usize| ask(connections[index].endpoint()).map(move |it| (index, it));
         let (mut asked, mut last) = (FuturesUnordered::from_iter([ask(first)]), None);
         let mut others = (first + 1..connections.len()).chain(0..first);
         loop {
-            let share = tokio::time::sleep(self.timeout / connections.len() as u32);
+            let share = tokio::time::sleep(self.timeout / shares as u32);
             tokio::select! {
                 answer = asked.next() => match answer {
-                    None => return Err(last.expect("a client has a worker")),
+                    None => {
+                        self.workers.look_again_soon();
+                        return Err(last.expect("a client has a worker"));
+                    }
                     Some((index, Ok(answer))) => {
-                        self.move_on(first, index);
+                        self.move_on(pool, first, index);
                         return Ok(answer);
                     }
                     Some((_, Err(error))) if !may_go_on(&error) => return Err(error),
@@ -311,16 +325,34 @@ impl Client {
     }
 }
 
-async fn open_any(connections: &[Connection]) -> Result<(usize, Connection), Error> {
+/// A batch is confirmed only here, so none is once its caller has stopped waiting.
+async fn call_and_confirm(
+    pool: &Pool,
+    index: usize,
+    operation: Operation,
+    is_new_id: bool,
+    timeout: Duration,
+) -> Answer {
+    let began = Instant::now();
+    let mut answer = pool.call_marked(index, operation, is_new_id, timeout).await;
+    while let Answer::Held(nonce) = answer {
+        let left = timeout.saturating_sub(began.elapsed());
+        // Its keys are held meanwhile, and on a narrow link other batches take seconds to pass.
+        let express = pool.connections()[index].express();
+        answer = express.call(Operation::Confirm(nonce), left).await;
+    }
+    answer
+}
+
+async fn open_any(hosts: &mut [Host]) -> Result<usize, Error> {
     let mut attempts = FuturesUnordered::new();
-    for (index, connection) in connections.iter().enumerate() {
-        attempts
-            .push(async move { (index, Connection::open_at(connection.endpoint().clone()).await) });
+    for (index, host) in hosts.iter_mut().enumerate() {
+        attempts.push(async move { (index, host.open().await) });
     }
     let mut error = Error::Address("no worker's URL was given".to_owned());
     while let Some((index, attempt)) = attempts.next().await {
         match attempt {
-            Ok(connection) => return Ok((index, connection)),
+            Ok(()) => return Ok(index),
             Err(failure) => error = failure,
         }
     }

@@ -57,7 +57,7 @@ struct Shared {
     table: Mutex<Table>,
     has_unsent: Notify,
     /// Its pool's, and its own place in that.
-    routes: OnceLock<(Arc<Routes>, usize)>,
+    routes: Mutex<Option<(Arc<Routes>, usize)>>,
     express: OnceLock<Connection>,
     /// When the first request expired, of those since the worker last spoke.
     overdue_since: Mutex<Option<Instant>>,
@@ -107,12 +107,12 @@ impl Connection {
         Ok(Self::spawn(endpoint, Some(link)))
     }
 
-    fn spawn(endpoint: Endpoint, link: Option<Link>) -> Self {
+    pub(crate) fn spawn(endpoint: Endpoint, link: Option<Link>) -> Self {
         let shared = Arc::new(Shared {
             endpoint,
             table: Mutex::default(),
             has_unsent: Notify::new(),
-            routes: OnceLock::new(),
+            routes: Mutex::default(),
             express: OnceLock::new(),
             overdue_since: Mutex::default(),
         });
@@ -133,7 +133,11 @@ impl Connection {
     }
 
     pub(crate) fn report_advice_to(&self, routes: &Arc<Routes>, place: usize) {
-        self.shared.routes.get_or_init(|| (routes.clone(), place));
+        *self.shared.routes.lock() = Some((routes.clone(), place));
+    }
+
+    pub(crate) fn is(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.shared, &other.shared)
     }
 
     /// A second connection to the same worker, for short calls that must not wait behind long ones.
@@ -298,7 +302,7 @@ impl Shared {
         if waiting.is_routed
             && matches!(answer, Answer::Unknown(_) | Answer::Refused(_))
             && !answer.is_overloaded()
-            && let Some((routes, worker)) = self.routes.get()
+            && let Some((routes, worker)) = &*self.routes.lock()
         {
             routes.forget(*worker);
         }
@@ -346,7 +350,9 @@ impl Shared {
             let mut next = Some(reader.next().await?);
             *self.overdue_since.lock() = None;
             while let Some(Return { number, answer, advice }) = next {
-                if let Some((advice, (routes, _))) = advice.zip(self.routes.get()) {
+                if let Some(advice) = advice
+                    && let Some((routes, _)) = &*self.routes.lock()
+                {
                     routes.learn(advice);
                 }
                 if self.endpoint.is_mended(&answer, token).await {

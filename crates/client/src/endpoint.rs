@@ -1,6 +1,7 @@
 //! One worker's HTTP address, and clear words for what goes wrong there.
 
-use std::future::pending;
+use std::future::{pending, ready};
+use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,6 +17,7 @@ use reqwest::{Method, RequestBuilder, Response, StatusCode, Upgraded, Url, heade
 use serde::Deserialize;
 use tokio::time::sleep;
 
+use crate::hosts::{LookUp, ask_the_system};
 use crate::token_file::READ_INTERVAL;
 use crate::{Answer, Code, Credentials, Error, Problem, TokenFile};
 
@@ -28,6 +30,8 @@ const REPEATED_PATH_BYTES_MAX: usize = 4096;
 #[derive(Clone)]
 pub(crate) struct Endpoint {
     url: Url,
+    /// If it keeps to one of the addresses of the URL's name.
+    address: Option<SocketAddr>,
     http: reqwest::Client,
     /// Only if the URL is `https`.
     token_file: Option<TokenFile>,
@@ -75,20 +79,31 @@ pub(crate) enum Failure {
     Unknown(Problem),
 }
 
-/// A lookup outlasts the attempt that began it, so a slow one serves the next attempt.
-struct SharedLookups;
+struct Resolver(LookUp);
 
-impl Resolve for SharedLookups {
+impl Resolve for Resolver {
     fn resolve(&self, name: Name) -> Resolving {
-        Box::pin(async move {
-            let found = leaseflow_net::names::resolve(name.as_str(), 0).await?;
-            Ok(Box::new(found.into_iter()) as Addrs)
-        })
+        let finding = self.0(name.as_str());
+        Box::pin(async move { Ok(Box::new(finding.await?.into_iter()) as Addrs) })
     }
 }
 
 impl Endpoint {
     pub(crate) fn new(url: &str, credentials: &Credentials) -> Result<Self, Error> {
+        Self::resolving(url, credentials, ask_the_system())
+    }
+
+    /// The worker at one of its name's addresses.
+    pub(crate) fn at(&self, address: SocketAddr, credentials: &Credentials) -> Result<Self, Error> {
+        let only: LookUp = Arc::new(move |_| Box::pin(ready(Ok(vec![address]))));
+        Ok(Self { address: Some(address), ..Self::resolving(self.url(), credentials, only)? })
+    }
+
+    pub(crate) fn resolving(
+        url: &str,
+        credentials: &Credentials,
+        look_up: LookUp,
+    ) -> Result<Self, Error> {
         let url = Url::parse(url)
             .ok()
             .filter(|url| matches!(url.scheme(), "http" | "https"))
@@ -98,10 +113,11 @@ impl Endpoint {
                 ))
             })?;
         let http = credentials.http(url.as_str())?.connect_timeout(CONNECT_TIMEOUT);
-        let http = http.dns_resolver(Arc::new(SharedLookups)).build();
+        let http = http.dns_resolver(Arc::new(Resolver(look_up))).build();
         let token_file = credentials.token_file.clone().filter(|_| url.scheme() == "https");
         Ok(Self {
             url,
+            address: None,
             http: http.map_err(|error| Error::Address(root_cause(&error)))?,
             token_file,
         })
@@ -169,6 +185,25 @@ impl Endpoint {
 
     pub(crate) fn url(&self) -> &str {
         self.url.as_str().trim_end_matches('/')
+    }
+
+    /// Its URL's host, unless that is an address.
+    pub(crate) fn name(&self) -> Option<&str> {
+        self.url.domain()
+    }
+
+    pub(crate) fn address(&self) -> Option<SocketAddr> {
+        self.address
+    }
+
+    /// The URLs by which its worker may know itself.
+    pub(crate) fn aliases(&self) -> impl Iterator<Item = String> {
+        let by_address = self.address.and_then(|address| {
+            let mut url = self.url.clone();
+            url.set_ip_host(address.ip()).ok()?;
+            Some(url.as_str().trim_end_matches('/').to_owned())
+        });
+        by_address.into_iter().chain([self.url().to_owned()])
     }
 
     /// `path` must already be percent-encoded.
@@ -246,7 +281,7 @@ impl Endpoint {
         }
     }
 
-    pub(crate) fn explain(&self, error: &reqwest::Error) -> String {
+    pub(crate) fn explain(&self, error: &dyn std::error::Error) -> String {
         let (url, cause) = (self.url(), root_cause(error));
         let advice = if cause.contains("certificate") {
             "check --ca or LEASEFLOW_CA, and that the node's certificate names this host"

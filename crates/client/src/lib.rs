@@ -24,6 +24,7 @@ mod connection;
 mod credentials;
 mod endpoint;
 mod error;
+mod hosts;
 mod pace;
 mod plain;
 mod pool;
@@ -40,6 +41,7 @@ pub use client::{Client, new_id};
 pub use connection::Connection;
 pub use credentials::Credentials;
 pub use error::Error;
+pub use hosts::LookUp;
 pub use leaseflow_net::unix_ms;
 pub use leaseflow_protocol::access::{Scope, TokenSpec};
 pub use leaseflow_protocol::admin::{

@@ -1,5 +1,6 @@
 //! Connections to several workers, which learn where requests end up running.
 
+use std::iter::repeat;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -16,15 +17,22 @@ pub struct Pool {
 }
 
 impl Pool {
-    /// Each connection can be in one pool.
+    /// A connection's advice goes to the last pool that was given it.
     pub fn new(connections: Vec<Connection>) -> Self {
-        let urls: Vec<_> = connections.iter().map(|it| it.url().to_owned()).collect();
-        Self::advertised_as(connections, &urls)
+        let places = connections.iter().zip(0..);
+        let urls = places.flat_map(|(it, place)| it.endpoint().aliases().zip(repeat(place)));
+        let routes = Routes::new(urls);
+        Self::with(connections, routes)
     }
 
     /// The same, for workers that are dialled at other `urls` than they know themselves by.
     pub fn advertised_as(connections: Vec<Connection>, urls: &[String]) -> Self {
-        let routes = Arc::new(Routes::new(urls.iter().take(connections.len()).map(String::as_str)));
+        let routes = Routes::new(urls.iter().cloned().zip(0..connections.len()));
+        Self::with(connections, routes)
+    }
+
+    fn with(connections: Vec<Connection>, routes: Routes) -> Self {
+        let routes = Arc::new(routes);
         connections.iter().zip(0..).for_each(|(it, place)| it.report_advice_to(&routes, place));
         Self { connections, routes }
     }

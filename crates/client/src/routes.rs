@@ -27,8 +27,9 @@ pub(crate) struct Routes {
 }
 
 impl Routes {
-    pub(crate) fn new<'a>(urls: impl Iterator<Item = &'a str>) -> Self {
-        Self { workers: urls.map(String::from).zip(0..).collect(), learned: RwLock::default() }
+    /// It takes each URL with its worker's place.
+    pub(crate) fn new(urls: impl Iterator<Item = (String, usize)>) -> Self {
+        Self { workers: urls.collect(), learned: RwLock::default() }
     }
 
     pub(crate) fn learn(&self, advice: Advice) {
@@ -71,7 +72,8 @@ mod tests {
 
     #[test]
     fn advice_with_no_url_retracts_a_route() {
-        let (routes, arguments) = (Routes::new(["a", "b"].into_iter()), r#"{"city":"oslo"}"#);
+        let (routes, arguments) =
+            (Routes::new(["a", "b"].map(String::from).into_iter().zip(0..)), r#"{"city":"oslo"}"#);
         let run = Operation::Run { workflow: "pay".into(), arguments: arguments.into(), id: None };
         for (url, chosen) in [("b", Some(1)), ("stranger", Some(1)), ("", None)] {
             routes.learn(Advice::new("fees/oslo", "pay", arguments.as_bytes(), url, 9).unwrap());

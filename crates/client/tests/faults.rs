@@ -1,11 +1,13 @@
 //! What the client does when workers misbehave, played by hand from the worker's side.
 
+use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::{FutureExt, TryStreamExt};
 use leaseflow_client::{
-    Answer, Client, Code, Completions, Connection, Download, Error, Operation, Outcome, Pool,
-    Problem,
+    Answer, Client, Code, Completions, Connection, Download, Error, LookUp, Operation, Outcome,
+    Pool, Problem,
 };
 use leaseflow_net::wire::{Reader, Writer};
 use leaseflow_protocol::IdWindow;
@@ -14,6 +16,7 @@ use leaseflow_protocol::advice::Advice;
 use leaseflow_protocol::batch::{Call, FRAME_BYTES_MAX, IsNewId, Return, UPGRADE};
 use leaseflow_protocol::request::Nonce;
 use leaseflow_protocol::restore::RestoreStep;
+use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
@@ -320,6 +323,105 @@ async fn an_address_that_is_silent_at_first_is_tried_again() {
     tokio::select! {
         connected = Client::connect_within(&urls, &credentials, LONG) => drop(connected.unwrap()),
         never = answering_late => never,
+    }
+}
+
+/// Puppets at one port of several addresses, and the URL of a name that has those in the list.
+async fn behind_a_name<const N: usize>() -> ([Puppet; N], String, Arc<Mutex<Vec<SocketAddr>>>) {
+    loop {
+        let (mut puppets, mut port) = (Vec::new(), 0);
+        for number in 2..2 + N {
+            let Ok(listener) = TcpListener::bind(format!("127.0.0.{number}:{port}")).await else {
+                assert_ne!(port, 0, "127.0.0.{number} is not of this machine");
+                break;
+            };
+            let address = listener.local_addr().unwrap();
+            port = address.port();
+            puppets.push(Puppet { url: format!("http://{address}"), listener });
+        }
+        if let Ok(puppets) = <[Puppet; N]>::try_from(puppets) {
+            let list = puppets.iter().map(Puppet::address).collect();
+            return (puppets, format!("http://workers.test:{port}"), Arc::new(Mutex::new(list)));
+        }
+    }
+}
+
+async fn connect_by(url: &str, list: &Arc<Mutex<Vec<SocketAddr>>>) -> Client {
+    let list = list.clone();
+    let look_up: LookUp = Arc::new(move |_| std::future::ready(Ok(list.lock().clone())).boxed());
+    Client::connect_resolving([url], &Default::default(), look_up).await.unwrap().with_timeout(LONG)
+}
+
+impl Puppet {
+    fn address(&self) -> SocketAddr {
+        (self.listener.local_addr().unwrap().ip(), 0).into()
+    }
+
+    /// Commits every call with this result, and with any advice.
+    fn serve(self, result: &'static str, advice: Option<Advice>) -> tokio::task::JoinHandle<()> {
+        tokio::spawn(async move {
+            let mut lines = tokio::task::JoinSet::new();
+            loop {
+                let (mut stream, _) = self.listener.accept().await.unwrap();
+                let advice = advice.clone();
+                lines.spawn(async move {
+                    let mut head = Vec::new();
+                    while !head.ends_with(b"\r\n\r\n") {
+                        head.push(stream.read_u8().await.ok()?);
+                    }
+                    let head = format!(
+                        "HTTP/1.1 101 OK\r\nConnection: upgrade\r\nUpgrade: {UPGRADE}\r\n\r\n"
+                    );
+                    stream.write_all(head.as_bytes()).await.ok()?;
+                    let (source, sink) = stream.into_split();
+                    let mut reader = Reader::new(source, FRAME_BYTES_MAX);
+                    let mut writer = Writer::new(sink);
+                    while let Ok(Call { number, .. }) = reader.next().await {
+                        let (answer, advice) = (committed(result), advice.clone());
+                        writer.push(&Return { number, answer, advice });
+                        writer.flush().await.ok()?;
+                    }
+                    Some(())
+                });
+            }
+        })
+    }
+}
+
+async fn until_answered(client: &Client, arguments: &'static str, result: &str) {
+    let (wanted, start) = (Outcome::Committed { result: result.into() }, Instant::now());
+    while client.run("pay", arguments).await.unwrap() != wanted {
+        assert!(start.elapsed() < LONG, "no call reached {result}");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
+
+#[tokio::test]
+async fn a_name_is_followed_past_addresses_that_hang_or_are_dead_and_to_new_ones() {
+    let ([_hung, dead, first, later], url, list) = behind_a_name().await;
+    list.lock().pop();
+    let later_address = later.address();
+    let (first, _later) = (first.serve("1", None), later.serve("2", None));
+    drop(dead);
+    let clients = futures::future::join_all((0..8).map(|_| connect_by(&url, &list))).await;
+    for client in &clients {
+        assert_eq!(client.submit(run(Some("a"))).await, committed("1"));
+    }
+    list.lock().push(later_address);
+    first.abort();
+    futures::future::join_all(clients.iter().map(|it| until_answered(it, "{}", "2"))).await;
+}
+
+#[tokio::test]
+async fn routes_lead_to_each_address_of_a_name() {
+    let ([one, other], url, list) = behind_a_name().await;
+    let arguments = r#"{"city":"oslo"}"#;
+    let advice = |to: &Puppet| Advice::new("fees/oslo", "pay", arguments.as_bytes(), &to.url, 9);
+    let (to_one, to_other) = (advice(&one), advice(&other));
+    let _serving = (one.serve("1", to_other), other.serve("2", to_one));
+    let client = connect_by(&url, &list).await;
+    for result in ["1", "2", "1"] {
+        until_answered(&client, arguments, result).await;
     }
 }
 

@@ -7,6 +7,17 @@ spec:
   ports:
     - { name: https, port: 7400 }
 ---
+# This name has the address of each worker that is ready, and clients use them all.
+apiVersion: v1
+kind: Service
+metadata:
+  name: leaseflow-workers
+spec:
+  clusterIP: None
+  selector: { app.kubernetes.io/name: leaseflow, app.kubernetes.io/component: worker }
+  ports:
+    - { name: https, port: 7400 }
+---
 apiVersion: v1
 kind: ServiceAccount
 metadata:

@@ -23,6 +23,7 @@ from ._answers import (
 from ._events import EVENTS_MAX, Reader, events_of
 from ._feed import Feed
 from ._frames import Body, Operation
+from ._host import Host
 from ._http import Request, target
 from ._json import to_json
 from ._token_file import TokenFile
@@ -289,8 +290,8 @@ class AsyncClient:
     async def close(self) -> None:
         """Closes the connections. Another call would open them again."""
         await self._acks.send_all()
-        for worker in self._own_workers().all:
-            worker.close()
+        for host in self._own_workers().all:
+            host.close()
 
     async def __aenter__(self) -> "AsyncClient":
         return self
@@ -364,7 +365,8 @@ class AsyncClient:
     def _own_workers(self) -> Workers:
         """Connections belong to one event loop. So another, as after a fork, starts afresh."""
         if self._loop is not (loop := asyncio.get_running_loop()):
-            self._loop, self._workers = loop, Workers([Worker(*each) for each in self._settings])
+            hosts = [Host(Worker(*each)) for each in self._settings]
+            self._loop, self._workers = loop, Workers(hosts)
         return self._workers
 
 

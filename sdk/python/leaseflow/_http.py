@@ -6,10 +6,8 @@ comes in the same turn of the event loop as the result.
 
 import asyncio
 import re
-import socket
 import ssl
 from collections.abc import Callable
-from contextlib import suppress
 from time import monotonic
 from typing import NamedTuple, cast
 from urllib.parse import quote
@@ -23,8 +21,6 @@ from ._json import from_json
 BODY_BYTES_MAX = 8 << 20
 # Shorter than a worker keeps an idle connection, so that it never closes one under us.
 IDLE_TIMEOUT_S = 60
-# How long one of a name's addresses has to itself, since it may be of a machine that is dead.
-HEAD_START_S = 0.25
 # How a worker's message ends if what is read is absent. Many other APIs have the same code.
 ABSENT_ENDINGS = {"value": " has no value", "outcome": " has no outcome yet"}
 # A name in which no proxy finds anything to tidy.
@@ -80,8 +76,13 @@ class Link(asyncio.Protocol):
         self._is_late = False
 
     @staticmethod
-    async def open(host: str, port: int, tls: ssl.SSLContext | None, timeout_s: float) -> "Link":
-        connecting = asyncio.create_task(_connect(host, port, tls))
+    async def open(
+        ip: str, port: int, tls: ssl.SSLContext | None, name: str, timeout_s: float
+    ) -> "Link":
+        connect = asyncio.get_running_loop().create_connection
+        connecting = asyncio.create_task(
+            connect(Link, ip, port, ssl=tls, server_hostname=name if tls else None)
+        )
         try:
             await asyncio.wait([connecting], timeout=timeout_s)
             if not connecting.done():
@@ -193,24 +194,6 @@ class Link(asyncio.Protocol):
             is_closed = self.transport.is_closing()
             reason = "it closed the connection" if is_closed else "it does not speak HTTP"
             raise ConnectionError(reason) from None
-
-
-async def _connect(
-    host: str, port: int, tls: ssl.SSLContext | None
-) -> tuple[asyncio.Transport, Link]:
-    connect = asyncio.get_running_loop().create_connection
-    try:
-        return await connect(Link, host, port, ssl=tls, happy_eyeballs_delay=HEAD_START_S)
-    except RuntimeError:
-        # Names are looked up in a pool of threads, which closes when the main thread ends.
-        # Some versions then start no other thread either, so the loop itself must wait.
-        found = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)
-    *others, last = (str(address[0]) for *_, address in found)
-    name = host if tls else None
-    for address in others:
-        with suppress(OSError):
-            return await connect(Link, address, port, ssl=tls, server_hostname=name)
-    return await connect(Link, last, port, ssl=tls, server_hostname=name)
 
 
 def _close_unwanted(connecting: "asyncio.Task[tuple[asyncio.Transport, Link]]") -> None:

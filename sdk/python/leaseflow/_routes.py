@@ -1,15 +1,16 @@
 """Where runs end up, learned from the advice that comes with a forwarded one's answer.
 
 Any worker takes any request, so a wrong route costs a hop and nothing else. Advice counts
-only for a URL that the client was given, so the token goes nowhere new.
+only for a URL that the client was given, or an address of its host, so the token goes
+nowhere new.
 """
 
-import math
 import re
 from time import monotonic
 from typing import NamedTuple
 
 from ._frames import Advice, Operation
+from ._host import Host
 from ._worker import Worker
 
 ROUTES_MAX = 1 << 16
@@ -21,16 +22,15 @@ SCALAR = re.compile(r'"([^"\\]*(?:\\.[^"\\]*)*)"(:?)|([0-9]+)')
 
 
 class Route(NamedTuple):
-    worker: int
+    host: int
+    worker: Worker
     strength: int
     learned_at: float
 
 
 class Routes:
-    def __init__(self, workers: list[Worker]) -> None:
-        self._workers = workers
-        self._indexes = {worker.url: index for index, worker in enumerate(workers)}
-        self._failed_at = [-math.inf] * len(workers)
+    def __init__(self, hosts: list[Host]) -> None:
+        self._hosts = hosts
         # By workflow, member and value.
         self._learned: dict[str, dict[str, dict[str, Route]]] = {}
         self._count = 0
@@ -39,24 +39,23 @@ class Routes:
         if not advice.url:
             retracted = self._learned.get(advice.workflow, {}).get(advice.member, {})
             self._count -= retracted.pop(advice.value, None) is not None
-        index = self._indexes.get(advice.url.rstrip("/"))
-        if index is None:
-            return
+        url = advice.url.rstrip("/")
+        for index, host in enumerate(self._hosts):
+            if worker := host.find(url):
+                return self._keep(advice, Route(index, worker, advice.strength, monotonic()))
+
+    def _keep(self, advice: Advice, route: Route) -> None:
         if self._count >= ROUTES_MAX:
             self._learned, self._count = {}, 0
         values = self._learned.setdefault(advice.workflow, {}).setdefault(advice.member, {})
         self._count += advice.value not in values
-        values[advice.value] = Route(index, advice.strength, monotonic())
+        values[advice.value] = route
 
-    def forget(self, index: int) -> None:
-        """Drops every route to a worker that has failed a request."""
-        self._failed_at[index] = monotonic()
+    def choose(self, operation: Operation) -> Route | None:
+        """The strongest route.
 
-    def choose(self, operation: Operation) -> int | None:
-        """The index of the worker that the strongest route names.
-
-        A run never waits for a connection to it, since others may reach a worker that this
-        client cannot.
+        A run never waits for a connection to its worker, since others may reach a worker that
+        this client cannot.
         """
         members = self._learned.get(operation.subject)
         if not members:
@@ -66,7 +65,7 @@ class Routes:
             if colon:
                 values = members.get(string)
             elif values and (route := values.get(string or digits)):
-                is_fresh = route.learned_at > max(stale_at, self._failed_at[route.worker])
+                is_fresh = route.learned_at > max(stale_at, route.worker.failed_at)
                 if is_fresh and (best is None or route.strength > best.strength):
                     best = route
-        return best.worker if best and self._workers[best.worker].is_connected() else None
+        return best if best and best.worker.is_connected() else None

@@ -1,8 +1,5 @@
 """One worker's address, and one attempt at it.
 
-Nothing is sent to an address until it has answered as a worker does. So a wrong address is
-told from a lost answer, and certainly had no effects.
-
 An operation goes by the batched protocol if it can, and otherwise by plain HTTP. That is
 chosen before any of it is sent, so an attempt is never more than one copy.
 """
@@ -11,6 +8,7 @@ import asyncio
 import json
 import math
 import ssl
+from ipaddress import ip_address
 from time import monotonic
 from typing import NamedTuple
 from urllib.parse import urlsplit
@@ -57,12 +55,33 @@ class Address(NamedTuple):
         return Address(parts.scheme, authority, parts.hostname, port, parts.path.rstrip("/"))
 
 
+def _is_ip(host: str) -> bool:
+    try:
+        return bool(ip_address(host))
+    except ValueError:
+        return False
+
+
 class Worker:
     def __init__(
-        self, address: Address, token: str | TokenFile | None, tls: Trust | None, batching: bool
+        self,
+        address: Address,
+        token: str | TokenFile | None,
+        tls: Trust | None,
+        batching: bool,
+        ip: str = "",
     ) -> None:
+        """`ip` is one that the URL's name has."""
         self.url = f"{address.scheme}://{address.authority}{address.root}"
+        self.name = address.host
+        self.ip = address.host if _is_ip(address.host) else ip
+        spelled = f"[{self.ip}]" if ":" in self.ip else self.ip
+        self.ip_url = f"{address.scheme}://{spelled}:{address.port}{address.root}"
         self.has_answered = False
+        # When it last failed a request. Routes from before then are void.
+        self.failed_at = -math.inf
+        self._place = f"{self.url} ({ip})" if ip else self.url
+        self._is_batching = batching
         self._address = address
         self._tls = tls if address.scheme == "https" else None
         self._headers = {"host": address.authority}
@@ -72,19 +91,20 @@ class Worker:
         self._connection_token: str | None = None
         self._idle: list[Link] = []
         self._connection: Connection | None = None
-        self._greeting: asyncio.Task[Body] | None = None
-        # It doubles after each silence, since a name may be slow to look up.
+        self._greeting: asyncio.Task[Body | None] | None = None
+        # It doubles after each silence, since the way there may be slow.
         self._greeting_s = GREETING_TIMEOUT_S
         self._upgrading: asyncio.Task[None] | None = None
         # Set while the last upgrade has failed: when to try another.
         self._retry_at = None if batching else math.inf
 
+    def at(self, ip: str) -> "Worker":
+        return Worker(self._address, self._credential, self._tls, self._is_batching, ip)
+
     async def attempt(
         self, request: Operation | Request, patience_s: float, deadline: float
     ) -> Body:
         """Gives the answer's body, or one that stands for there being none."""
-        if not self.has_answered and (failure := await self._greet(deadline - monotonic())):
-            return failure
         if isinstance(self._credential, TokenFile):
             return await self._attempt_with(self._credential, request, patience_s, deadline)
         return await self._attempt(request, patience_s, deadline)
@@ -139,7 +159,7 @@ class Worker:
         try:
             return await self._connection.call(request, timeout_s, _told_ms(timeout_s))
         except OSError as error:
-            return self._silence("unknown", error)
+            return self.silence("unknown", error)
 
     @property
     def is_open(self) -> bool:
@@ -157,33 +177,31 @@ class Worker:
         return False
 
     def close(self) -> None:
-        if self._upgrading:
-            self._upgrading.cancel()
+        for task in (self._greeting, self._upgrading):
+            if task:
+                task.cancel()
         if self._connection:
             self._connection.close()
         self._close_idle()
 
-    async def _greet(self, timeout_s: float) -> Body | None:
+    def greet(self) -> "asyncio.Task[Body | None]":
         """A worker is known by how it refuses a call that does not exist. Gives any failure."""
+        # Calls that start together share it.
         if not self._greeting or self._greeting.done():
             self._greeting = asyncio.create_task(self._ask_for_nothing())
-        # Calls that start together share it.
-        greeting = self._greeting
-        await asyncio.wait([greeting], timeout=timeout_s)
-        body = greeting.result() if greeting.done() else self._silence("refused", TimeoutError())
-        if "is_silence" in body:
-            return {**body, "status": "refused"}
-        if body.get("status") != "refused":
-            return self._silence("refused", OSError("it is not a Leaseflow worker"))
-        self.has_answered = True
-        return None
+        return self._greeting
 
-    async def _ask_for_nothing(self) -> Body:
+    async def _ask_for_nothing(self) -> Body | None:
         """Its time counts from here, since many calls may have had their first turn before it."""
         body = await self._exchange(Request("GET", "/v1/", {}), monotonic() + self._greeting_s)
         if body.get("code") == "timeout":
             self._greeting_s = min(2 * self._greeting_s, GREETING_TIMEOUT_MAX_S)
-        return body
+        if "is_silence" in body:
+            return body
+        if body.get("status") != "refused":
+            return self.silence("refused", OSError("it is not a Leaseflow worker"))
+        self.has_answered = True
+        return None
 
     async def _upgrade(self) -> None:
         deadline, link = monotonic() + GREETING_TIMEOUT_S, None
@@ -211,13 +229,13 @@ class Worker:
         try:
             link = await self._take_link(deadline)
         except OSError as error:
-            return self._silence("refused", error)
+            return self.silence("refused", error)
         try:
             return await self._send(link, request, deadline, latest)
         except Exception as error:  # noqa: BLE001 - whatever it is, the request may have arrived
             # If the worker has restarted unseen, each of the others would waste an attempt.
             self._close_idle()
-            return self._silence("unknown", error)
+            return self.silence("unknown", error)
         finally:
             if not link.is_feed and link.recycle() and len(self._idle) < IDLE_LINKS_MAX:
                 link.idle_since = monotonic()
@@ -231,9 +249,9 @@ class Worker:
             if monotonic() - link.idle_since < IDLE_TIMEOUT_S and not link.transport.is_closing():
                 return link
             link.close()
-        address, context = self._address, self._tls.context if self._tls else None
+        port, context = self._address.port, self._tls.context if self._tls else None
         try:
-            link = await Link.open(address.host, address.port, context, deadline - monotonic())
+            link = await Link.open(self.ip, port, context, self.name, deadline - monotonic())
         except ssl.SSLCertVerificationError:
             # The cluster's authority may have been replaced since this client was made.
             if self._tls:
@@ -264,14 +282,14 @@ class Worker:
         while self._idle:
             self._idle.pop().close()
 
-    def _silence(self, status: str, error: Exception) -> Body:
+    def silence(self, status: str, error: Exception) -> Body:
         is_late = isinstance(error, TimeoutError)
         reason = "it did not answer in time" if is_late else error
         code = "timeout" if is_late else "unavailable"
         return {
             "status": status,
             "code": code,
-            "message": f"{self.url}: {reason}",
+            "message": f"{self._place}: {reason}",
             "is_silence": True,
         }
 

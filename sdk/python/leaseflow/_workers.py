@@ -12,6 +12,7 @@ import time
 from ._answers import AddressError, RefusedError, UnknownError, outcome_of
 from ._frames import Body, Operation
 from ._gate import Gate
+from ._host import Host
 from ._http import Request
 from ._routes import Routes
 from ._worker import IDLE_LINKS_MAX, Worker
@@ -40,7 +41,7 @@ CROWDED = "its time ran out behind this client's other calls; make fewer at once
 
 
 class Workers:
-    def __init__(self, all: list[Worker]) -> None:
+    def __init__(self, all: list[Host]) -> None:
         self.all = all
         self._routes = Routes(all)
         # Staying with one worker keeps this client's keys together. Clients start apart.
@@ -66,7 +67,7 @@ class Workers:
         reads = request.reads if isinstance(request, Request) else None
         if reads in self._needed_s:
             patience_s = max(patience_s, min(self._needed_s[reads], timeout_s * FIRST_SHARE_MAX))
-        failures: dict[Worker, str] = {}
+        failures: dict[Host, str] = {}
         overloads, has_met_silence = 0, False
         routed = self._routes.choose(request) if isinstance(request, Operation) else None
         gate = self._gate_for(request)
@@ -78,13 +79,21 @@ class Workers:
                 raise (
                     _unknown(request, code, message) if is_in_doubt else RefusedError(code, message)
                 )
-            first = self._preferred if routed is None else routed
-            index = (first + overloads // OVERLOAD_TRIES) % len(self.all)
-            worker = self.all[index]
+            turn = overloads // OVERLOAD_TRIES
+            index = ((routed.host if routed else self._preferred) + turn) % len(self.all)
+            host, shift = self.all[index], turn // len(self.all)
+            worker = host.pick(shift)
+            if routed and turn == 0:
+                worker = routed.worker
             if is_sent:
                 sent = time.monotonic()
                 try:
-                    body = await worker.attempt(request, patience_s, deadline)
+                    reached = worker or await host.reach(shift, deadline)
+                    if isinstance(reached, Worker):
+                        worker = reached
+                        body = await worker.attempt(request, patience_s, deadline)
+                    else:
+                        body = reached
                 except Exception as error:
                     if not is_in_doubt:
                         raise
@@ -114,11 +123,11 @@ class Workers:
                 pause_s = min(max(pause_s, OVERLOAD_PAUSE_FIRST_S), OVERLOAD_PAUSE_MAX_S)
             elif is_passing:
                 routed, overloads, pause_s = None, 0, min(pause_s, PAUSE_MAX_S)
-                self._routes.forget(index)
+                host.move_on_from(worker)
                 # Requests that fail together move the preference only once.
                 if self._preferred == index:
                     self._preferred = (index + 1) % len(self.all)
-            failures[worker] = message
+            failures[host] = message
             jittered_s = pause_s * random.uniform(0.5, 1)
             is_out_of_time = time.monotonic() + jittered_s >= deadline
             # Silence does not show that an address is wrong.
@@ -130,7 +139,7 @@ class Workers:
                     raise RefusedError(code, message)
                 raise _unknown(request, code, message)
             # A worker that has not been tried is no reason to wait.
-            if len(failures) < len(self.all) and not worker.has_answered:
+            if len(failures) < len(self.all) and not host.has_answered:
                 continue
             await asyncio.sleep(jittered_s)
             pause_s *= 2
@@ -153,9 +162,9 @@ class Workers:
         self._tokens += change * is_covered
         return is_covered
 
-    def _check_addresses(self, failures: dict[Worker, str]) -> None:
+    def _check_addresses(self, failures: dict[Host, str]) -> None:
         # A cluster that has answered before is worth waiting for.
-        if not any(worker.has_answered for worker in self.all):
+        if not any(host.has_answered for host in self.all):
             places = ", or at ".join(failures.values())
             advice = "check the address, and that the worker is running"
             raise AddressError("bad_address", f"cannot reach a worker at {places}; {advice}")

@@ -185,8 +185,9 @@ def test_a_wrong_address_fails_without_waiting_for_the_deadline(cluster, connect
 
 def test_a_slow_name_whose_first_address_is_silent_is_waited_for(cluster, connect, monkeypatch):
     # A port whose queue is full drops what it is sent, as a dead machine does.
-    with socket.create_server(("127.0.0.1", 0), backlog=0) as silent:
-        addresses = [silent.getsockname(), ("127.0.0.1", int(cluster.urls[0].rsplit(":", 1)[1]))]
+    port = int(cluster.urls[0].rsplit(":", 1)[1])
+    addresses = [("127.0.0.2", port), ("127.0.0.1", port)]
+    with socket.create_server(addresses[0], backlog=0):
 
         def look_up(*_, **__):
             time.sleep(2.5)
@@ -194,7 +195,7 @@ def test_a_slow_name_whose_first_address_is_silent_is_waited_for(cluster, connec
 
         with socket.create_connection(addresses[0]):
             monkeypatch.setattr(socket, "getaddrinfo", look_up)
-            assert connect("http://workers:7400").get("absent") is None
+            assert connect(f"http://workers:{port}").get("absent") is None
 
 
 def test_a_lost_answer_is_asked_for_at_another_worker(cluster, connect, relay, monkeypatch):

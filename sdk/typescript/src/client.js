@@ -11,6 +11,7 @@ const { RefusedError, UnknownError, resultOf } = require("./answers.js");
 const { RUN_OPTIONS, checkId, checkName, checkOptions, faultInOptions } = require("./answers.js");
 const { readEvents } = require("./events.js");
 const { queryOf, readFeed, timesOf } = require("./feed.js");
+const { Host } = require("./host.js");
 const { toJson } = require("./json.js");
 const { outlast } = require("./outlast.js");
 const { TokenFile } = require("./token-file.js");
@@ -61,7 +62,7 @@ class Client {
     if (token && path) throw new TypeError("give a token or a token file, and not both");
     const tokenFile = path ? new TokenFile(path) : undefined;
     this.#workers = new Workers(
-      list.map((url) => new Worker(url.trim(), { token, tokenFile, caFile, batching })),
+      list.map((url) => new Host(new Worker(url.trim(), { token, tokenFile, caFile, batching }))),
     );
     this.#timeoutMs = timeoutMs;
   }

@@ -1,7 +1,8 @@
 // Where runs end up, learned from the advice that comes with a forwarded one's answer.
 //
 // Any worker takes any request, so a wrong route costs a hop and nothing else. Advice
-// counts only for a URL that the client was given, so the token goes nowhere new.
+// counts only for a URL that the client was given, or an address of its host, so the token
+// goes nowhere new.
 
 "use strict";
 
@@ -12,41 +13,37 @@ const SEARCHED_CHARACTERS_MAX = 1024;
 const [QUOTE, BACKSLASH, COLON, ZERO, NINE] = Buffer.from('"\\:09');
 
 /** @typedef {import("./worker.js").Worker} Worker */
-/** @typedef {{ index: number, strength: number, learnedAt: number }} Route */
+/** @typedef {import("./host.js").Host} Host */
+/** @typedef {{ index: number, worker: Worker, strength: number, learnedAt: number }} Route */
 
 class Routes {
-  #workers;
+  #hosts;
   /** By workflow, member and value. @type {Map<string, Map<string, Map<string, Route>>>} */
   #learned = new Map();
   #count = 0;
-  #failedAt;
 
-  /** @param {Worker[]} workers */
-  constructor(workers) {
-    this.#workers = workers;
-    this.#failedAt = workers.map(() => -Infinity);
+  /** @param {Host[]} hosts */
+  constructor(hosts) {
+    this.#hosts = hosts;
   }
 
   /** @param {import("./frames.js").Advice} advice */
   learn({ workflow, member, value, url, strength }) {
     if (!url && this.#learned.get(workflow)?.get(member)?.delete(value)) this.#count -= 1;
     const wanted = url.replace(/\/$/, "");
-    const index = this.#workers.findIndex((worker) => worker.url === wanted);
-    if (index < 0) return;
+    /** @type {Worker | undefined} */
+    let worker;
+    const index = this.#hosts.findIndex((host) => (worker = host.find(wanted)));
+    if (!worker) return;
     if (this.#count >= ROUTES_MAX) [this.#learned, this.#count] = [new Map(), 0];
     const values = inner(inner(this.#learned, workflow), member);
     if (!values.has(value)) this.#count += 1;
-    values.set(value, { index, strength, learnedAt: performance.now() });
-  }
-
-  /** Drops every route to a worker that has failed a request. @param {Worker} worker */
-  forget(worker) {
-    this.#failedAt[this.#workers.indexOf(worker)] = performance.now();
+    values.set(value, { index, worker, strength, learnedAt: performance.now() });
   }
 
   /**
-   * The index of the worker that the strongest route names. A run never waits for a
-   * connection to it, since others may reach a worker that this client cannot.
+   * The strongest route. A run never waits for a connection to its worker,
+   * since others may reach a worker that this client cannot.
    * @param {import("./frames.js").Operation} operation
    */
   choose({ subject, args }) {
@@ -63,11 +60,11 @@ class Routes {
       if (args.charCodeAt(end + 1) === COLON) values = members.get(args.slice(start, end));
       else if (values) {
         const route = values.get(args.slice(start, end));
-        if (!route || route.learnedAt <= Math.max(staleAt, this.#failedAt[route.index])) continue;
+        if (!route || route.learnedAt <= Math.max(staleAt, route.worker.failedAt)) continue;
         if (!best || route.strength > best.strength) best = route;
       }
     }
-    return best && this.#workers[best.index].isConnected() ? best.index : undefined;
+    return best?.worker.isConnected() ? best : undefined;
   }
 }
 

@@ -1,8 +1,5 @@
 // One worker's address, and one attempt at it.
 //
-// Nothing is sent to an address until it has answered as a worker does. So a
-// wrong address is told from a lost answer, and certainly had no effects.
-//
 // An operation goes by the batched protocol if it can, and otherwise by plain HTTP.
 // That is chosen before any of it is sent, so an attempt is never more than one copy.
 
@@ -10,6 +7,7 @@
 
 const http = require("node:http");
 const https = require("node:https");
+const { isIP } = require("node:net");
 const { AddressError, silence } = require("./answers.js");
 const { Connection } = require("./connection.js");
 const { UPGRADE, fitsFrame } = require("./frames.js");
@@ -50,17 +48,19 @@ const NOT_A_WORKER = "it is not a Leaseflow worker";
 
 class Worker {
   hasAnswered = false;
+  /** When it last failed a request. Routes from before then are void. */
+  failedAt = -Infinity;
   #url;
+  #options;
   #transport;
   #agent;
-  #caFile;
   #headers;
   #tokenFile;
   /** The one from the token file that opened the connection. @type {string | undefined} */
   #connectionToken;
-  /** @type {Promise<Reply> | undefined} */
+  /** @type {Promise<Reply | undefined> | undefined} */
   #greeting;
-  /** It doubles after each silence, since a name may be slow to look up. */
+  /** It doubles after each silence, since the way there may be slow. */
   #greetingMs = GREETING_TIMEOUT_MS;
   /** @type {Connection | undefined} */
   #connection;
@@ -72,23 +72,32 @@ class Worker {
   /**
    * @param {string} url
    * @param {{ token?: string, tokenFile?: import("./token-file.js").TokenFile, caFile?: string, batching: boolean }} options
+   * @param {string} [address] one that the URL's name has
    */
-  constructor(url, { token, tokenFile, caFile, batching }) {
+  constructor(url, { token, tokenFile, caFile, batching }, address) {
     if (!/^https?:\/\//.test(url) || !URL.canParse(url)) {
       const message = `"${url}" is not a worker's URL, such as http://127.0.0.1:7400`;
       throw new AddressError("bad_address", message);
     }
     this.#url = new URL(url);
     this.url = this.#url.href.replace(/\/$/, "");
+    this.name = this.#url.hostname.replace(/^\[|\]$/g, "");
+    this.address = isIP(this.name) ? this.name : address;
+    /** What a message calls it. */
+    this.place = address ? `${this.url} (${address})` : this.url;
+    const byAddress = new URL(url);
+    if (address) byAddress.hostname = isIP(address) === 6 ? `[${address}]` : address;
+    this.addressUrl = byAddress.href.replace(/\/$/, "");
     this.#retryAt = batching ? undefined : Infinity;
     this.#transport = this.#url.protocol === "https:" ? https : http;
     caFile &&= anchored(caFile);
-    this.#caFile = caFile;
+    this.#options = { token, tokenFile, caFile, batching };
     this.#agent = new this.#transport.Agent({
       keepAlive: true,
       timeout: IDLE_TIMEOUT_MS,
       // A session that is resumed shows no certificate.
       maxCachedSessions: 0,
+      ...(address && { lookup: finding(address) }),
       ...(caFile && {
         ca: readPem(caFile),
         // As at a node, an authority in the file need not be a root.
@@ -103,16 +112,17 @@ class Worker {
     if (token) http.validateHeaderValue("authorization", token);
   }
 
+  /** @param {string} address */
+  at(address) {
+    return new Worker(this.url, this.#options, address);
+  }
+
   /**
    * Gives the worker's reply, or one that stands for there being none.
    * @param {Request | Operation} request @param {number} patienceMs @param {number} deadline
    * @returns {Promise<Reply>}
    */
   attempt(request, patienceMs, deadline) {
-    if (!this.hasAnswered) {
-      const greeting = this.#greet(msUntil(deadline));
-      return greeting.then((failure) => failure ?? this.attempt(request, patienceMs, deadline));
-    }
     if (this.#tokenFile) return this.#attemptWith(this.#tokenFile, request, patienceMs, deadline);
     return this.#send(request, patienceMs, deadline);
   }
@@ -190,24 +200,20 @@ class Worker {
   /**
    * A worker is known by how it refuses a call that does not exist. Gives any failure.
    * Calls that start together share one greeting.
-   * @param {number} timeoutMs
    */
-  async #greet(timeoutMs) {
+  greet() {
     const greeting = { method: "GET", path: "/v1/" };
-    this.#greeting ??= this.#exchange(greeting, this.#greetingMs, { isShared: true })
-      .then((reply) => {
+    this.#greeting ??= this.#exchange(greeting, this.#greetingMs, { isShared: true }).then(
+      (reply) => {
+        this.#greeting = undefined;
         if (reply.body.code === "timeout")
           this.#greetingMs = Math.min(2 * this.#greetingMs, GREETING_TIMEOUT_MAX_MS);
-        return reply;
-      })
-      .finally(() => {
-        this.#greeting = undefined;
-      });
-    const reply = await within(Math.min(timeoutMs, GREETING_TIMEOUT_MS), this.#greeting);
-    if (!reply) return silence("refused", this.url);
-    if (reply.isSilence) return { body: { ...reply.body, status: "refused" } };
-    if (reply.body.status !== "refused") return silence("refused", this.url, NOT_A_WORKER);
-    this.hasAnswered = true;
+        if (reply.isSilence) return reply;
+        if (reply.body.status !== "refused") return silence("refused", this.place, NOT_A_WORKER);
+        this.hasAnswered = true;
+      },
+    );
+    return this.#greeting;
   }
 
   /** @returns {Promise<Connection | undefined>} */
@@ -218,7 +224,7 @@ class Worker {
       const timer = setTimeout(() => request.destroy(), GREETING_TIMEOUT_MS).unref();
       request.on("upgrade", (response, socket, head) => {
         if (response.headers.upgrade !== UPGRADE || head.length > 0) return void socket.destroy();
-        resolve(new Connection(socket, this.url, IDLE_TIMEOUT_MS));
+        resolve(new Connection(socket, this.place, IDLE_TIMEOUT_MS));
       });
       request.on("response", (response) => response.resume());
       request.on("error", () => {});
@@ -272,7 +278,7 @@ class Worker {
       const { code, message } = /** @type {NodeJS.ErrnoException} */ (error);
       if (/CERT|VERIFY/.test(`${code}`)) this.#readAuthoritiesAgain();
       const reason = signal.aborted ? undefined : message.trim() || `${code}`;
-      return silence(code === "ECONNREFUSED" ? "refused" : "unknown", this.url, reason);
+      return silence(code === "ECONNREFUSED" ? "refused" : "unknown", this.place, reason);
     } finally {
       clearTimeout(timer);
       request.signal?.removeEventListener("abort", hangUp);
@@ -281,9 +287,10 @@ class Worker {
 
   /** The cluster's may have been replaced since this client was made. */
   #readAuthoritiesAgain() {
-    if (!this.#caFile || !(this.#agent instanceof https.Agent)) return;
+    const { caFile } = this.#options;
+    if (!caFile || !(this.#agent instanceof https.Agent)) return;
     try {
-      this.#agent.options.ca = readPem(this.#caFile);
+      this.#agent.options.ca = readPem(caFile);
     } catch {
       // It is being replaced just now, and the next attempt reads it.
     }
@@ -305,6 +312,13 @@ class Worker {
     // What calls share keeps Node alive only while one of them waits for it.
     return isShared ? request.on("socket", (socket) => socket.unref()) : request;
   }
+}
+
+/** @param {string} address @returns {import("node:net").LookupFunction} */
+function finding(address) {
+  const family = isIP(address);
+  return (_, { all }, found) =>
+    process.nextTick(found, null, all ? [{ address, family }] : address, family);
 }
 
 /** @param {number} deadline */
@@ -402,4 +416,4 @@ function isFromWorker(status, body, reads) {
   return body.status === "aborted" ? status === 409 : ["refused", "unknown"].includes(body.status);
 }
 
-module.exports = { Worker, target };
+module.exports = { GREETING_TIMEOUT_MS, IDLE_TIMEOUT_MS, Worker, target, within };

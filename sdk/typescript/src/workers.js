@@ -30,7 +30,7 @@ const TOKENS_PER_OUTCOME = 0.1;
 const TOKEN_MEMORY_MS = 10_000;
 const PASSING_CODES = ["overloaded", "unavailable", "timeout"];
 
-/** @typedef {import("./worker.js").Worker} Worker */
+/** @typedef {import("./host.js").Host} Host */
 /** @typedef {import("./worker.js").Request | import("./frames.js").Operation} Request */
 
 class Workers {
@@ -52,7 +52,7 @@ class Workers {
     ["lines", Infinity],
   ]);
 
-  /** @param {Worker[]} all */
+  /** @param {Host[]} all */
   constructor(all) {
     this.#all = all;
     this.#preferred = Math.floor(Math.random() * all.length);
@@ -73,18 +73,24 @@ class Workers {
       patienceMs = Math.max(patienceMs, Math.min(neededMs, timeoutMs * FIRST_SHARE_MAX));
     const signal = "signal" in request ? request.signal : undefined;
     let routed = "verb" in request ? this.#routes.choose(request) : undefined;
-    /** @type {Map<Worker, string> | undefined} */
+    /** @type {Map<Host, string> | undefined} */
     let failures;
     /** @type {any} */
     let body;
     for (;;) {
-      const index = (routed ?? this.#preferred) + Math.floor(overloads / OVERLOAD_TRIES);
-      const worker = this.#all[index % this.#all.length];
+      const turn = Math.floor(overloads / OVERLOAD_TRIES);
+      const host = this.#all[((routed?.index ?? this.#preferred) + turn) % this.#all.length];
+      const shift = Math.floor(turn / this.#all.length);
+      let worker = host.pick(shift);
+      if (routed && turn === 0) worker = routed.worker;
       // With no token the last answer stands, for another pause.
       const isSent = overloads === 0 || this.#addTokens(-1);
       if (isSent) {
         const sentMs = reads ? performance.now() : 0;
-        const answer = await worker.attempt(request, patienceMs, deadline);
+        /** @type {any} */
+        let answer;
+        if (!worker) ({ worker, failure: answer } = await host.reach(shift, deadline));
+        if (worker) answer = await worker.attempt(request, patienceMs, deadline);
         if ("isNewId" in request) request.isNewId = false;
         signal?.throwIfAborted();
         if (answer.advice) this.#routes.learn(answer.advice);
@@ -107,12 +113,12 @@ class Workers {
         overloads += Number(isSent);
         pauseMs = Math.min(Math.max(pauseMs, OVERLOAD_PAUSE_FIRST_MS), OVERLOAD_PAUSE_MAX_MS);
       } else if (isPassing) {
-        this.#moveOnFrom(worker);
-        this.#routes.forget(worker);
+        this.#moveOnFrom(host);
+        host.moveOnFrom(worker);
         [routed, overloads, pauseMs] = [undefined, 0, Math.min(pauseMs, PAUSE_MAX_MS)];
       }
       failures ??= new Map();
-      failures.set(worker, message);
+      failures.set(host, message);
       const jitteredMs = pauseMs * (0.5 + Math.random() / 2);
       const isOutOfTime = !(performance.now() + jitteredMs < deadline);
       // Silence does not show that an address is wrong.
@@ -125,7 +131,7 @@ class Workers {
         throw new UnknownError(code, message, identity || {});
       }
       // A worker that has not been tried is no reason to wait.
-      if (!hasTriedAll && !worker.hasAnswered) continue;
+      if (!hasTriedAll && !host.hasAnswered) continue;
       await sleep(jitteredMs, undefined, { signal });
       pauseMs *= 2;
       if (code === "timeout") patienceMs *= 2;
@@ -144,15 +150,15 @@ class Workers {
     return isCovered;
   }
 
-  /** Requests that fail together move the preference only once. @param {Worker} worker */
-  #moveOnFrom(worker) {
-    if (this.#all[this.#preferred] !== worker) return;
+  /** Requests that fail together move the preference only once. @param {Host} host */
+  #moveOnFrom(host) {
+    if (this.#all[this.#preferred] !== host) return;
     this.#preferred = (this.#preferred + 1) % this.#all.length;
   }
 
-  /** A cluster that has answered before is worth waiting for. @param {Map<Worker, string>} failures */
+  /** A cluster that has answered before is worth waiting for. @param {Map<Host, string>} failures */
   #checkAddresses(failures) {
-    if (this.#all.some((worker) => worker.hasAnswered)) return;
+    if (this.#all.some((host) => host.hasAnswered)) return;
     const advice = "check the address, and that the worker is running";
     const message = `cannot reach a worker at ${[...failures.values()].join(", or at ")}; ${advice}`;
     throw new AddressError("bad_address", message);

@@ -44,6 +44,7 @@ const FILES: &[(&str, &str)] = &[
     sdk_file!("src/events.js"),
     sdk_file!("src/feed.js"),
     sdk_file!("src/frames.js"),
+    sdk_file!("src/host.js"),
     sdk_file!("src/json.js"),
     sdk_file!("src/outlast.js"),
     sdk_file!("src/privacy.js"),

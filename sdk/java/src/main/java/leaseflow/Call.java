@@ -37,12 +37,16 @@ final class Call {
 
   private final Cluster cluster;
   private final long deadlineMs;
-  private final Map<Worker, String> failures = new HashMap<>();
+  private final Map<Host, String> failures = new HashMap<>();
   private volatile Request request;
   private long patienceMs = PATIENCE_MS_FIRST;
   private long pauseMs = PAUSE_MS_FIRST;
   private int overloads;
-  private int routed;
+  private Routes.Route routed;
+
+  /** Of the present attempt. It is null if none could be reached. */
+  private Worker worker;
+
   private boolean hasMetSilence;
   private Answer last;
 
@@ -104,21 +108,39 @@ final class Call {
       fail("interrupted", "the client is closed");
       return;
     }
-    int first = routed >= 0 ? routed : cluster.preferred.get();
-    int index = (first + overloads / OVERLOAD_TRIES) % cluster.workers.size();
+    int turn = overloads / OVERLOAD_TRIES;
+    int first = routed != null ? routed.index() : cluster.preferred.get();
+    int index = (first + turn) % cluster.hosts.size();
     if (overloads > 0 && !cluster.budget.take()) {
       // With no token the last answer stands, for another pause.
       retry(index, false);
       return;
     }
     long sentMs = Time.nowMs();
-    CompletableFuture.completedFuture(cluster.workers.get(index))
-        .thenCompose(worker -> worker.attempt(request, patienceMs, deadlineMs, this::mayLeave))
+    CompletableFuture.completedFuture(cluster.hosts.get(index))
+        .thenCompose(host -> attempt(host, turn))
         .thenAccept(given -> take(given, index, sentMs))
         .exceptionally(
             bug -> {
               fail("unavailable", "the client has failed: " + bug);
               return null;
+            });
+  }
+
+  private CompletableFuture<Answer> attempt(Host host, int turn) {
+    int shift = turn / cluster.hosts.size();
+    Worker picked = host.pick(shift);
+    worker = routed != null && turn == 0 ? routed.worker() : picked;
+    if (worker != null) {
+      return worker.attempt(request, patienceMs, deadlineMs, this::mayLeave);
+    }
+    return host.reach(shift, deadlineMs)
+        .thenCompose(
+            reached -> {
+              worker = reached.worker();
+              return worker == null
+                  ? CompletableFuture.completedFuture(reached.failure())
+                  : worker.attempt(request, patienceMs, deadlineMs, this::mayLeave);
             });
   }
 
@@ -163,22 +185,22 @@ final class Call {
   }
 
   private void retry(int index, boolean wasSent) {
-    Worker worker = cluster.workers.get(index);
+    Host host = cluster.hosts.get(index);
     if (last.code.equals("overloaded")) {
       overloads += wasSent ? 1 : 0;
       pauseMs = Math.max(OVERLOAD_PAUSE_MS_FIRST, Math.min(pauseMs, OVERLOAD_PAUSE_MS_MAX));
     } else {
       // Requests that fail together move the preference only once.
-      cluster.preferred.compareAndSet(index, (index + 1) % cluster.workers.size());
-      worker.failedMs = Time.nowMs();
-      routed = -1;
+      cluster.preferred.compareAndSet(index, (index + 1) % cluster.hosts.size());
+      host.moveOnFrom(worker);
+      routed = null;
       overloads = 0;
       pauseMs = Math.min(pauseMs, PAUSE_MS_MAX);
     }
-    failures.put(worker, last.message);
+    failures.put(host, last.message);
     long jitteredMs = ThreadLocalRandom.current().nextLong(pauseMs / 2, pauseMs + 1);
     boolean isOutOfTime = deadlineMs - Time.nowMs() <= jitteredMs;
-    boolean hasTriedAll = failures.size() == cluster.workers.size();
+    boolean hasTriedAll = failures.size() == cluster.hosts.size();
     // Silence does not show that an address is wrong.
     hasMetSilence |= last.code.equals("timeout");
     if ((isOutOfTime || (hasTriedAll && !hasMetSilence)) && !cluster.hasAnswered()) {
@@ -190,7 +212,7 @@ final class Call {
               + "; check the address, and that the worker is running");
     } else if (isOutOfTime) {
       fail(last.code, last.message);
-    } else if (!hasTriedAll && !worker.hasAnswered) {
+    } else if (!hasTriedAll && !host.hasAnswered) {
       // A worker that has not been tried is no reason to wait.
       Time.after(0, this::step);
     } else {

@@ -1,6 +1,5 @@
 package leaseflow;
 
-import java.net.http.HttpClient;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -10,7 +9,7 @@ import javax.net.ssl.SSLContext;
 
 /** The workers that a client knows, and what its calls have learned of them. */
 final class Cluster {
-  final List<Worker> workers;
+  final List<Host> hosts;
   final Routes routes;
   final RetryBudget budget = new RetryBudget();
   final Codec codec;
@@ -39,18 +38,14 @@ final class Cluster {
     }
     TokenFile file = config.tokenFile == null ? null : new TokenFile(config.tokenFile);
     SSLContext tls = Trust.context(config.caFile);
-    // HTTP/2 is not served, and the JDK would ask for it on each connection.
-    HttpClient http =
-        HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .proxy(HttpClient.Builder.NO_PROXY)
-            .sslContext(tls)
-            .build();
-    workers = config.urls.stream().map(url -> new Worker(url, http, tls, config, file)).toList();
-    routes = new Routes(workers);
+    hosts =
+        config.urls.stream()
+            .map(url -> new Host(new Worker(url, tls, config, file), config.nameServer))
+            .toList();
+    routes = new Routes(hosts);
     codec = config.codec;
     timeoutMs = config.timeout.toMillis();
-    preferred = new AtomicInteger(ThreadLocalRandom.current().nextInt(workers.size()));
+    preferred = new AtomicInteger(ThreadLocalRandom.current().nextInt(hosts.size()));
   }
 
   Call call(Request request) {
@@ -77,7 +72,7 @@ final class Cluster {
 
   /** Whether the cluster is known to be there, and so is worth waiting for. */
   boolean hasAnswered() {
-    return workers.stream().anyMatch(worker -> worker.hasAnswered);
+    return hosts.stream().anyMatch(host -> host.hasAnswered);
   }
 
   /** Whether a loop should wait and go on after this. */
@@ -87,6 +82,6 @@ final class Cluster {
 
   void close() {
     isClosed = true;
-    workers.forEach(Worker::close);
+    hosts.forEach(Host::close);
   }
 }

@@ -1,5 +1,6 @@
 package leaseflow;
 
+import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -20,6 +21,7 @@ public final class Config {
   boolean isBatching = true;
   Codec codec = Codec.jackson();
   Executor executor = ForkJoinPool.commonPool();
+  Host.NameServer nameServer = InetAddress::getAllByName;
 
   Config() {}
 

@@ -1,28 +1,18 @@
 package leaseflow;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
-import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.net.InetSocketAddress;
-import java.net.Socket;
-import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeoutException;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLParameters;
-import javax.net.ssl.SSLSocket;
 
 /**
  * One stream in the batched protocol, with any number of calls in flight.
@@ -38,15 +28,12 @@ final class Connection {
    */
   private static final long SILENCE_MS_MAX = 1000;
 
-  private static final int HEAD_BYTES_MAX = 64 << 10;
   private static final int BUFFER_BYTES = 128 << 10;
 
   /** The one that opened it, which it keeps. */
   final String token;
 
-  /** Beneath any TLS, whose own closing could block. */
-  private final Socket socket;
-
+  private final Link link;
   private final Map<Long, CompletableFuture<Answer>> waiting = new ConcurrentHashMap<>();
   private volatile boolean isOpen = true;
   private volatile long returns;
@@ -55,60 +42,33 @@ final class Connection {
   private long nextNumber;
   private ByteBuffer unsent = newBuffer(BUFFER_BYTES);
 
-  private Connection(Socket socket, String token) {
+  private Connection(Link link, String token) {
     this.token = token;
-    this.socket = socket;
+    this.link = link;
   }
 
   /** Blocks for the timeout at most. */
-  static Connection open(URI url, String token, SSLContext tls, int timeoutMs) throws IOException {
-    Socket socket = new Socket();
-    Connection connection = new Connection(socket, token);
+  static Connection open(Link.Target target, String token, int timeoutMs) throws IOException {
+    Link link = new Link(target);
+    Connection connection = new Connection(link, token);
     ScheduledFuture<?> limit =
         Time.after(timeoutMs, () -> connection.close(new TimeoutException()));
     try {
-      boolean isSecure = url.getScheme().equals("https");
-      int port = url.getPort() >= 0 ? url.getPort() : isSecure ? 443 : 80;
-      socket.connect(new InetSocketAddress(url.getHost(), port), timeoutMs);
-      socket.setTcpNoDelay(true);
-      Socket stream = isSecure ? secured(socket, url.getHost(), tls) : socket;
-      StringBuilder head = new StringBuilder("GET " + url.getRawPath() + " HTTP/1.1\r\n");
-      head.append("Host: " + url.getRawAuthority() + "\r\nConnection: upgrade\r\n");
-      head.append("Upgrade: " + Frames.UPGRADE + "\r\n");
-      Exchange.headers("/v1/batch", "*/*", token)
-          .forEach((name, value) -> head.append(name + ": " + value + "\r\n"));
-      OutputStream out = stream.getOutputStream();
-      out.write(head.append("\r\n").toString().getBytes(ISO_8859_1));
-      var in = new DataInputStream(new BufferedInputStream(stream.getInputStream(), BUFFER_BYTES));
-      awaitSwitch(in);
-      Time.daemon("reader", () -> connection.read(in)).start();
-      Time.daemon("writer", () -> connection.write(out)).start();
+      link.connect(BUFFER_BYTES);
+      Map<String, String> headers = Exchange.headers("/v1/batch", "*/*", token);
+      headers.putAll(Map.of("Connection", "upgrade", "Upgrade", Frames.UPGRADE));
+      Link.Head head = link.ask("GET", "/v1/batch", headers, null);
+      if (head.status() != 101 || !head.get("upgrade").equals(Frames.UPGRADE)) {
+        throw new IOException("it did not switch protocols");
+      }
+      Time.daemon("reader", () -> connection.read(link.in)).start();
+      Time.daemon("writer", () -> connection.write(link.out)).start();
       return connection;
     } catch (IOException | RuntimeException e) {
       connection.close(e);
       throw e;
     } finally {
       limit.cancel(false);
-    }
-  }
-
-  private static Socket secured(Socket socket, String host, SSLContext tls) throws IOException {
-    var secured =
-        (SSLSocket) tls.getSocketFactory().createSocket(socket, host, socket.getPort(), true);
-    SSLParameters parameters = secured.getSSLParameters();
-    parameters.setEndpointIdentificationAlgorithm("HTTPS");
-    secured.setSSLParameters(parameters);
-    return secured;
-  }
-
-  private static void awaitSwitch(DataInputStream in) throws IOException {
-    StringBuilder read = new StringBuilder();
-    while (read.indexOf("\r\n\r\n", read.length() - 4) < 0 && read.length() < HEAD_BYTES_MAX) {
-      read.append((char) in.readUnsignedByte());
-    }
-    String head = read.toString().toLowerCase(Locale.ROOT);
-    if (!head.startsWith("http/1.1 101") || !head.contains("\nupgrade: " + Frames.UPGRADE + "\r")) {
-      throw new IOException("it did not switch protocols");
     }
   }
 
@@ -161,11 +121,7 @@ final class Connection {
       isOpen = false;
       notifyAll();
     }
-    try {
-      socket.close();
-    } catch (IOException e) {
-      reason.addSuppressed(e);
-    }
+    link.close();
     for (Long number : List.copyOf(waiting.keySet())) {
       Optional.ofNullable(waiting.remove(number)).ifPresent(it -> it.completeExceptionally(reason));
     }

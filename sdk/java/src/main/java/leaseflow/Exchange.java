@@ -2,23 +2,18 @@ package leaseflow;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.ConnectException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpConnectTimeoutException;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeoutException;
-import javax.net.ssl.SSLHandshakeException;
+import java.util.concurrent.atomic.AtomicReference;
 
-/** One request in plain HTTP. It is one copy, since the JDK's client repeats no POST by itself. */
+/** One request in plain HTTP. It is sent at most once. */
 final class Exchange {
   /** More than any answer needs. */
   private static final int BODY_BYTES_MAX = 8 << 20;
@@ -29,11 +24,15 @@ final class Exchange {
   /** A target up to this long is in Accept too, for a proxy that drops unknown headers. */
   private static final int REPEATED_TARGET_BYTES_MAX = 4096;
 
+  private static final int BUFFER_BYTES = 16 << 10;
+
   private final Verb verb;
   private final CompletableFuture<Answer> answer = new CompletableFuture<>();
-  private final ByteArrayOutputStream body = new ByteArrayOutputStream();
   private volatile long heardMs = Time.nowMs();
   private volatile ScheduledFuture<?> watch;
+
+  /** While this has one, to close if the time runs out. */
+  private final AtomicReference<Link> held = new AtomicReference<>();
 
   private Exchange(Verb verb) {
     this.verb = verb;
@@ -44,37 +43,31 @@ final class Exchange {
    * given up on stay leased.
    */
   static CompletableFuture<Answer> send(
-      HttpClient http, String url, String token, Request request, long timeoutMs, long longestMs) {
+      Links links, String token, Request request, long timeoutMs, long longestMs) {
     String target = request.verb().target(request.subject());
     if (target.length() > TARGET_BYTES_MAX) {
       return CompletableFuture.completedFuture(
           Answer.problem("refused", "too_large", "a key or a name is far over its limit"));
     }
     Exchange exchange = new Exchange(request.verb());
-    var sending = http.sendAsync(spell(url, target, token, request, timeoutMs), exchange::read);
-    sending.whenComplete(
-        (response, failure) -> {
-          if (failure != null) {
-            exchange.answer.completeExceptionally(failure);
-          } else if (!exchange.answer.complete(response.body()) && response.body().stream != null) {
-            response.body().stream.close();
-          }
-        });
+    long endMs = Time.nowMs() + timeoutMs;
+    Runnable sending = () -> exchange.run(links, target, token, request, endMs);
+    // These wait at the worker, and so would keep the others out.
+    switch (request.verb()) {
+      case WATCH, RECEIVE, CHANGES -> Time.THREADS.execute(sending);
+      default -> links.run(sending);
+    }
     exchange.watch(timeoutMs, Time.nowMs() + longestMs);
     return exchange.answer.whenComplete(
         (answer, failure) -> {
           Optional.ofNullable(exchange.watch).ifPresent(it -> it.cancel(false));
-          if (failure != null) {
-            sending.cancel(true);
-          }
+          exchange.hangUp();
         });
   }
 
   /** Whether a request that ended so may have been read by the worker. */
   static boolean mayHaveArrived(Throwable failure) {
-    return !(failure instanceof ConnectException
-        || failure instanceof HttpConnectTimeoutException
-        || failure instanceof SSLHandshakeException);
+    return !(failure instanceof ConnectException);
   }
 
   /** What every request has. */
@@ -88,12 +81,12 @@ final class Exchange {
     return headers;
   }
 
-  private static HttpRequest spell(
-      String url, String target, String token, Request request, long timeoutMs) {
+  private static Map<String, String> spell(
+      String target, String token, Request request, long endMs) {
     boolean isFeed = request.verb() == Verb.CHANGES;
     // A last line is asked for, since a proxy may hide that a stream broke off.
     var headers = headers(target, isFeed ? "application/jsonl; end=marked, */*" : "*/*", token);
-    headers.put("Leaseflow-Timeout-Ms", Long.toString(Worker.toldMs(timeoutMs)));
+    headers.put("Leaseflow-Timeout-Ms", Long.toString(Worker.toldMs(endMs - Time.nowMs())));
     headers.put("Leaseflow-Heartbeat-Ms", isFeed ? Long.toString(FeedReader.HEARTBEAT_MS) : null);
     headers.put("Content-Type", request.body() == null ? null : "application/json");
     headers.put("Traceparent", request.traceparent());
@@ -103,12 +96,7 @@ final class Exchange {
       headers.put("Leaseflow-First-Sent", Long.toString(request.id().firstSent().toEpochMilli()));
     }
     headers.values().removeIf(Objects::isNull);
-    HttpRequest.Builder builder = HttpRequest.newBuilder(URI.create(url + target));
-    headers.forEach(builder::header);
-    byte[] body = request.body() == null ? new byte[0] : request.body();
-    return builder
-        .method(request.verb().method, HttpRequest.BodyPublishers.ofByteArray(body))
-        .build();
+    return headers;
   }
 
   private void watch(long timeoutMs, long deadlineMs) {
@@ -120,44 +108,77 @@ final class Exchange {
     }
   }
 
-  private HttpResponse.BodySubscriber<Answer> read(HttpResponse.ResponseInfo head) {
-    boolean hasLines =
-        head.headers().firstValue("Content-Type").orElse("").startsWith("application/jsonl");
-    if (verb == Verb.CHANGES && head.statusCode() == 200 && hasLines) {
-      return HttpResponse.BodySubscribers.mapping(
-          new Lines(),
-          lines -> {
-            Answer feed = new Answer();
-            feed.stream = lines;
-            return feed;
-          });
+  private void run(Links links, String target, String token, Request request, long endMs) {
+    if (answer.isDone()) {
+      return;
     }
-    return HttpResponse.BodySubscribers.mapping(
-        HttpResponse.BodySubscribers.ofByteArrayConsumer(part -> part.ifPresent(this::take)),
-        end -> parse(head.statusCode()));
+    try {
+      Link idle = links.takeIdle();
+      Link link = idle == null ? new Link(links.target) : idle;
+      held.set(link);
+      if (answer.isDone()) {
+        return;
+      } else if (idle == null) {
+        link.connect(BUFFER_BYTES);
+      }
+      Link.Head head =
+          link.ask(verb.method, target, spell(target, token, request, endMs), request.body());
+      boolean hasLines = head.get("content-type").startsWith("application/jsonl");
+      if (verb == Verb.CHANGES && head.status() == 200 && hasLines) {
+        feed(link, link.body(head));
+        return;
+      }
+      Answer given = parse(head.status(), read(link.body(head)));
+      if (held.getAndSet(null) != null) {
+        links.give(link);
+      }
+      answer.complete(given);
+    } catch (IOException | RuntimeException e) {
+      answer.completeExceptionally(e);
+    } finally {
+      hangUp();
+    }
   }
 
-  private void take(byte[] part) {
-    heardMs = Time.nowMs();
-    if (body.size() > BODY_BYTES_MAX) {
-      answer.completeExceptionally(
-          new IOException("it is not a Leaseflow worker (its answer has no end)"));
-    } else {
-      body.writeBytes(part);
-    }
+  private void hangUp() {
+    Optional.ofNullable(held.getAndSet(null)).ifPresent(Link::close);
   }
 
-  private Answer parse(int status) {
+  /** The link then belongs to the feed's reader. */
+  private void feed(Link link, InputStream body) {
+    Answer feed = new Answer();
+    feed.stream = new Lines(link);
+    held.set(null);
+    if (answer.complete(feed)) {
+      feed.stream.fill(body);
+    }
+    link.close();
+  }
+
+  private byte[] read(InputStream body) throws IOException {
+    ByteArrayOutputStream whole = new ByteArrayOutputStream();
+    byte[] part = new byte[BUFFER_BYTES];
+    for (int count = body.read(part); count >= 0; count = body.read(part)) {
+      heardMs = Time.nowMs();
+      whole.write(part, 0, count);
+      if (whole.size() > BODY_BYTES_MAX) {
+        throw new IOException("it is not a Leaseflow worker (its answer has no end)");
+      }
+    }
+    return whole.toByteArray();
+  }
+
+  private Answer parse(int status, byte[] body) throws IOException {
     String notAWorker = "it is not a Leaseflow worker (it answered " + status + ")";
     try {
-      Answer parsed = Answer.of(Json.EXACT.readTree(body.toByteArray()));
+      Answer parsed = Answer.of(Json.EXACT.readTree(body));
       if (isFromWorker(status, parsed)) {
         return parsed;
       }
     } catch (IOException e) {
-      throw new CompletionException(new IOException(notAWorker, e));
+      throw new IOException(notAWorker, e);
     }
-    throw new CompletionException(new IOException(notAWorker));
+    throw new IOException(notAWorker);
   }
 
   /**

@@ -3,50 +3,45 @@ package leaseflow;
 import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
-import java.net.http.HttpResponse;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionStage;
-import java.util.concurrent.Flow;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 
 /** A body that is read a line at a time, and given up when it goes silent. */
-final class Lines implements HttpResponse.BodySubscriber<Lines>, AutoCloseable {
-  /** Each is a list of buffers, or an exception, which is an EOFException at the body's end. */
-  private final BlockingQueue<Object> arrived = new LinkedBlockingQueue<>();
+final class Lines implements AutoCloseable {
+  private static final int PART_BYTES = 16 << 10;
 
-  private final CompletableFuture<Flow.Subscription> subscription = new CompletableFuture<>();
+  /** Each is a buffer, or an exception, which is an EOFException at the body's end. */
+  private final BlockingQueue<Object> arrived = new LinkedBlockingQueue<>(4);
+
   private final Deque<ByteBuffer> unread = new ArrayDeque<>();
+  private final Link link;
+  private volatile boolean isClosed;
 
-  @Override
-  public CompletionStage<Lines> getBody() {
-    return CompletableFuture.completedFuture(this);
+  Lines(Link link) {
+    this.link = link;
   }
 
-  @Override
-  public void onSubscribe(Flow.Subscription given) {
-    subscription.complete(given);
-    given.request(1);
-  }
-
-  @Override
-  public void onNext(List<ByteBuffer> buffers) {
-    arrived.add(buffers);
-  }
-
-  @Override
-  public void onError(Throwable failure) {
-    arrived.add(failure);
-  }
-
-  @Override
-  public void onComplete() {
-    arrived.add(new EOFException("it ended too soon"));
+  /** Runs on a thread of its own, since an interrupt does not end a socket's read. */
+  void fill(InputStream body) {
+    try {
+      for (Object next = null; !isClosed && !(next instanceof IOException); arrived.put(next)) {
+        try {
+          byte[] part = new byte[PART_BYTES];
+          int count = body.read(part);
+          next =
+              count < 0 ? new EOFException("it ended too soon") : ByteBuffer.wrap(part, 0, count);
+        } catch (IOException e) {
+          next = e;
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   /** The next whole line, without its end. */
@@ -67,16 +62,17 @@ final class Lines implements HttpResponse.BodySubscriber<Lines>, AutoCloseable {
         }
       }
       Object next = arrived.poll(silenceMsMax, TimeUnit.MILLISECONDS);
-      if (!(next instanceof List<?> buffers)) {
+      if (!(next instanceof ByteBuffer buffer)) {
         throw new IOException(next == null ? "it went silent" : next.toString());
       }
-      buffers.forEach(buffer -> unread.add((ByteBuffer) buffer));
-      subscription.thenAccept(it -> it.request(1));
+      unread.add(buffer);
     }
   }
 
   @Override
   public void close() {
-    subscription.thenAccept(Flow.Subscription::cancel);
+    isClosed = true;
+    link.close();
+    arrived.clear();
   }
 }

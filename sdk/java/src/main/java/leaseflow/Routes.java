@@ -2,6 +2,8 @@ package leaseflow;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +13,8 @@ import java.util.concurrent.ConcurrentHashMap;
  * Where runs end up, learned from the advice that comes with a forwarded one's answer.
  *
  * <p>Any worker takes any request, so a wrong route costs a hop and nothing else. Advice counts
- * only for a URL that the client was given, so the token goes nowhere new.
+ * only for a URL that the client was given, or an address of its host, so the token goes nowhere
+ * new.
  */
 final class Routes {
   private static final int ROUTES_MAX = 1 << 16;
@@ -26,13 +29,14 @@ final class Routes {
 
   record Advice(Match match, String url, long strength) {}
 
-  private record Route(int index, long strength, long learnedMs) {}
+  /** The index is that of its worker's host. */
+  record Route(int index, Worker worker, long strength, long learnedMs) {}
 
-  private final List<Worker> workers;
+  private final List<Host> hosts;
   private final Map<Match, Route> learned = new ConcurrentHashMap<>();
 
-  Routes(List<Worker> workers) {
-    this.workers = workers;
+  Routes(List<Host> hosts) {
+    this.hosts = hosts;
   }
 
   void learn(Advice advice) {
@@ -41,37 +45,55 @@ final class Routes {
     } else if (learned.size() >= ROUTES_MAX) {
       learned.clear();
     }
-    for (int index = 0; index < workers.size(); index++) {
-      String url = workers.get(index).url;
-      if (advice.url().equals(url) || advice.url().equals(url + "/")) {
-        learned.put(advice.match(), new Route(index, advice.strength(), Time.nowMs()));
+    String url = spelledAsHere(advice.url());
+    for (int index = 0; index < hosts.size(); index++) {
+      Worker worker = hosts.get(index).find(url);
+      if (worker != null) {
+        learned.put(advice.match(), new Route(index, worker, advice.strength(), Time.nowMs()));
       }
     }
   }
 
+  /** Java writes an IPv6 address in full, where others leave out its zeros. */
+  static String spelledAsHere(String url) {
+    String bare = url.endsWith("/") ? url.substring(0, url.length() - 1) : url;
+    int start = bare.indexOf("://[") + 3;
+    int end = bare.indexOf(']') + 1;
+    if (start < 3 || end < start || !bare.substring(start, end).contains(":")) {
+      return bare;
+    }
+    try {
+      // Such a text is parsed, and never looked up.
+      String full = InetAddress.getAllByName(bare.substring(start, end))[0].getHostAddress();
+      return bare.substring(0, start) + "[" + full + "]" + bare.substring(end);
+    } catch (UnknownHostException e) {
+      return bare;
+    }
+  }
+
   /**
-   * The index of the worker that the strongest route names, or -1. A run never waits for a
-   * connection to it, since others may reach a worker that this client cannot.
+   * The strongest route, or null. A run never waits for a connection to its worker, since others
+   * may reach a worker that this client cannot.
    */
-  int choose(Request run) {
+  Route choose(Request run) {
     if (run.verb() != Verb.RUN || learned.isEmpty()) {
-      return -1;
+      return null;
     }
     Route best = null;
     long oldestMs = Time.nowMs() - LIFETIME_MS;
     for (Match match : matches(run.subject(), run.body())) {
       Route route = learned.get(match);
       if (route != null
-          && route.learnedMs() > Math.max(oldestMs, workers.get(route.index()).failedMs)
+          && route.learnedMs() > Math.max(oldestMs, route.worker().failedMs)
           && (best == null || route.strength() > best.strength())) {
         best = route;
       }
     }
-    if (best != null && !workers.get(best.index()).isConnected()) {
-      workers.get(best.index()).connect();
-      return -1;
+    if (best != null && !best.worker().isConnected()) {
+      best.worker().connect();
+      return null;
     }
-    return best == null ? -1 : best.index();
+    return best;
   }
 
   /** The strings and runs of digits in compact JSON, each with the last member before it. */

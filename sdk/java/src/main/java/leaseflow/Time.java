@@ -1,12 +1,17 @@
 package leaseflow;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
 /** A steady clock in milliseconds, and the threads that work beside the caller's. */
 final class Time {
+  /** For tasks that block. */
+  static final Executor THREADS = Executors.newCachedThreadPool(task -> daemon("link", task));
+
   private static final long ORIGIN = System.nanoTime();
   private static final ScheduledThreadPoolExecutor TIMER =
       new ScheduledThreadPoolExecutor(1, task -> daemon("timer", task));

@@ -1,11 +1,11 @@
 package leaseflow;
 
 import java.io.IOException;
-import java.net.ConnectException;
+import java.net.Inet6Address;
+import java.net.InetAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
-import java.net.http.HttpClient;
-import java.net.http.HttpTimeoutException;
+import java.net.UnknownHostException;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -19,14 +19,11 @@ import javax.net.ssl.SSLContext;
 /**
  * One worker's address, and one attempt at it.
  *
- * <p>Nothing is sent to an address until it has answered as a worker does. So a wrong address is
- * told from a lost answer, and certainly had no effects.
- *
  * <p>A request goes by the batched protocol if it can, and otherwise by plain HTTP. That is chosen
  * before any of it is sent, so an attempt is never more than one copy.
  */
 final class Worker {
-  private static final int GREETING_MS = 2000;
+  static final int GREETING_MS = 2000;
   private static final long GREETING_MS_MAX = 16_000;
 
   /** Longer than a worker waits for an issuer. */
@@ -36,19 +33,27 @@ final class Worker {
   private static final CompletableFuture<Void> NO_WAIT = CompletableFuture.completedFuture(null);
 
   final String url;
+  final String name;
+
+  /** It is null if this only stands for its URL's name. */
+  final InetAddress ip;
+
+  final String ipUrl;
   volatile boolean hasAnswered;
 
   /** When it last failed a request. Routes from before then are void. */
   volatile long failedMs = -1;
 
-  private final HttpClient http;
-  private final SSLContext tls;
+  /** What a message calls it. */
+  private final String place;
+
+  private final Links links;
   private final String fixedToken;
   private final TokenFile tokenFile;
   private final boolean isBatching;
   private volatile Connection connection;
 
-  /** It doubles after each silence, since a name may be slow to look up. */
+  /** It doubles after each silence, since the way there may be slow. */
   private volatile long greetingMs = GREETING_MS;
 
   // These are guarded by this.
@@ -59,14 +64,44 @@ final class Worker {
   /** Set while the last upgrade has failed: when to try another. */
   private long retryMs;
 
-  Worker(String address, HttpClient http, SSLContext tls, Config config, TokenFile file) {
-    this.url = root(address);
-    this.http = http;
-    this.tls = tls;
+  Worker(String address, SSLContext tls, Config config, TokenFile file) {
+    url = root(address);
+    URI parsed = URI.create(URI.create(url).toASCIIString());
+    name = parsed.getHost();
+    ip = literal(name);
+    ipUrl = Routes.spelledAsHere(url);
+    place = url;
+    links = new Links(new Link.Target(parsed, ip, tls));
     // Only a secured worker takes a token, so one sent in the clear could only be stolen.
     fixedToken = url.startsWith("https:") ? config.token : "";
     tokenFile = url.startsWith("https:") ? file : null;
     isBatching = config.isBatching;
+  }
+
+  /** The worker at one of the addresses of that one's name. */
+  Worker(Worker named, InetAddress ip) {
+    this.ip = ip;
+    url = named.url;
+    name = named.name;
+    String spelled = ip.getHostAddress();
+    String rest = url.substring(url.indexOf("://") + 3 + name.length());
+    Link.Target target = named.links.target;
+    String host = ip instanceof Inet6Address ? "[" + spelled + "]" : spelled;
+    ipUrl = target.url().getScheme() + "://" + host + rest;
+    place = url + " (" + spelled + ")";
+    links = new Links(new Link.Target(target.url(), ip, target.tls()));
+    fixedToken = named.fixedToken;
+    tokenFile = named.tokenFile;
+    isBatching = named.isBatching;
+  }
+
+  /** Null for a name. An address is only parsed, so this never blocks. */
+  private static InetAddress literal(String host) {
+    try {
+      return host.matches("\\[.*|[0-9]+(\\.[0-9]+){3}") ? InetAddress.getAllByName(host)[0] : null;
+    } catch (UnknownHostException e) {
+      throw new RefusedException("bad_address", host + " is not an address", null, e);
+    }
   }
 
   private static String root(String address) {
@@ -95,14 +130,6 @@ final class Worker {
    */
   CompletableFuture<Answer> attempt(
       Request request, long patienceMs, long deadlineMs, BooleanSupplier mayLeave) {
-    if (!hasAnswered) {
-      return Time.within(greet(), deadlineMs - Time.nowMs(), silence(new TimeoutException(), false))
-          .thenCompose(
-              failure ->
-                  hasAnswered
-                      ? attempt(request, patienceMs, deadlineMs, mayLeave)
-                      : CompletableFuture.completedFuture(failure));
-    }
     long endMs = Math.min(Time.nowMs() + patienceMs, deadlineMs);
     if (tokenFile == null) {
       return attemptGreeted(request, endMs, deadlineMs, mayLeave);
@@ -114,7 +141,7 @@ final class Worker {
   /** Asks for a token in return for a JWT. The answer has a body only if the worker gave it. */
   CompletableFuture<Answer> exchange(String jwt) {
     Request request = Request.of(Verb.EXCHANGE, "", Map.of("jwt", jwt));
-    return Exchange.send(http, url, "", request, EXCHANGE_MS, EXCHANGE_MS)
+    return Exchange.send(links, "", request, EXCHANGE_MS, EXCHANGE_MS)
         .exceptionally(failure -> silence(cause(failure), false));
   }
 
@@ -144,7 +171,7 @@ final class Worker {
     if (call != null) {
       return call.exceptionally(failure -> silence(cause(failure), true));
     }
-    return Exchange.send(http, url, token(), request, endMs - nowMs, latestEndMs - nowMs)
+    return Exchange.send(links, token(), request, endMs - nowMs, latestEndMs - nowMs)
         .exceptionally(
             failure ->
                 silence(
@@ -156,14 +183,15 @@ final class Worker {
    * Checks that a worker is there, by how it refuses a call that does not exist. Calls that start
    * together share one greeting, which gives the reason if none is.
    */
-  private synchronized CompletableFuture<Answer> greet() {
+  synchronized CompletableFuture<Answer> greet() {
     if (greeting == null || greeting.isDone()) {
       greeting =
-          Exchange.send(http, url, token(), Request.of(Verb.GREET, ""), greetingMs, greetingMs)
+          Exchange.send(links, token(), Request.of(Verb.GREET, ""), greetingMs, greetingMs)
               .handle(
                   (answer, failure) -> {
                     if (failure == null && answer.status.equals("refused")) {
                       hasAnswered = true;
+                      return null;
                     }
                     Answer reason =
                         silence(
@@ -196,15 +224,14 @@ final class Worker {
         && (connection == null || !connection.isOpen())
         && upgrading.isDone()
         && Time.nowMs() >= retryMs) {
-      upgrading =
-          CompletableFuture.runAsync(this::upgrade, task -> Time.daemon("dialler", task).start());
+      upgrading = CompletableFuture.runAsync(this::upgrade, Time.THREADS);
     }
     return retryMs == 0 ? upgrading : NO_WAIT;
   }
 
   private void upgrade() {
     try {
-      Connection opened = Connection.open(URI.create(url + "/v1/batch"), token(), tls, GREETING_MS);
+      Connection opened = Connection.open(links.target, token(), GREETING_MS);
       boolean isLate;
       synchronized (this) {
         retryMs = 0;
@@ -227,6 +254,7 @@ final class Worker {
     synchronized (this) {
       isClosed = true;
     }
+    links.close();
     Optional.ofNullable(connection)
         .ifPresent(it -> it.close(new IOException("the client is closed")));
   }
@@ -237,15 +265,14 @@ final class Worker {
         : failure;
   }
 
-  private Answer silence(Throwable failure, boolean mayHaveArrived) {
+  Answer silence(Throwable failure, boolean mayHaveArrived) {
     String status = mayHaveArrived ? "unknown" : "refused";
-    if (failure instanceof TimeoutException || failure instanceof HttpTimeoutException) {
-      return Answer.problem(status, "timeout", url + ": it did not answer in time");
+    if (failure instanceof TimeoutException) {
+      return Answer.problem(status, "timeout", place + ": it did not answer in time");
     }
-    String unnamed = failure instanceof ConnectException ? "cannot connect" : failure.toString();
     return Answer.problem(
         status,
         "unavailable",
-        url + ": " + Objects.requireNonNullElse(failure.getMessage(), unnamed));
+        place + ": " + Objects.requireNonNullElse(failure.getMessage(), failure.toString()));
   }
 }
