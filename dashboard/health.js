@@ -47,9 +47,10 @@ export function judgedWorkers({ overview, deployedUnixMs }) {
   ];
 }
 
-export function storeState({ state, is_ready, is_awaited }) {
+export function storeState({ state, is_ready, is_awaited, is_filling }) {
   const words = state ?? "does not answer";
   if (is_awaited) return ["bad", `awaited: ${words}`];
+  if (is_ready && is_filling) return ["warn", `disk filling: ${words}`];
   return [is_ready ? "good" : state ? "warn" : "bad", words];
 }
 
@@ -60,7 +61,8 @@ export function clusterState(feed) {
   if (!overview) return ["plain", "Connecting"];
   const { workers, stores } = overview;
   const judged = judgedWorkers(feed);
-  const tones = [...judged.map((it) => it.state), ...stores.map(storeState)].map(([tone]) => tone);
+  const served = stores.map((store) => storeState({ ...store, is_filling: false }));
+  const tones = [...judged.map((it) => it.state), ...served].map(([tone]) => tone);
   const gone = judged.length - workers.length;
   const troubled = tones.filter((tone) => tone === "warn" || tone === "bad").length - gone;
   if (isNothingServed(overview)) return ["bad", "Nothing is served"];
@@ -73,7 +75,10 @@ export function clusterState(feed) {
   if (gone > 0) return ["warn", `${plural(gone, "worker")} gone`];
   const links = brokenLinks(workers).length;
   if (links > 0) return ["warn", `${plural(links, "link")} broken`];
-  return tones.includes("plain") ? ["plain", "Deploying"] : ["good", "All nodes ready"];
+  if (tones.includes("plain")) return ["plain", "Deploying"];
+  const disks = stores.filter((store) => store.is_filling).length;
+  if (disks > 0) return ["warn", `All nodes ready, ${plural(disks, "disk")} filling`];
+  return ["good", "All nodes ready"];
 }
 
 /** A worker that is loading a deployment only makes requests wait. */

@@ -1997,7 +1997,7 @@ components:
       properties:
         per_second:
           type: object
-          description: Answers by status, and counters by their names in the metrics. Zeros are left out.
+          description: Answers by status, and counters by their names in the metrics. Zeros are left out. A query's result counts as `read`.
           additionalProperties: { type: number }
         wait_p50_ms: { type: [number, "null"] }
         wait_p99_ms: { type: [number, "null"] }
@@ -2039,6 +2039,7 @@ components:
         state: { type: [string, "null"], description: For people. Null if it did not answer. }
         is_awaited: { type: boolean }
         lacks_majority: { type: boolean, description: Whether it is in a group of which no majority is running and answers. }
+        is_filling: { type: boolean, description: "Whether under a quarter of its disk is free, or all will be used within four hours." }
         is_sound: { type: boolean, description: Whether it is ready but for any groups that it is still copying. }
         healing:
           type: [object, "null"]

@@ -16,7 +16,9 @@ An independent check beside other systems found these. Each has a test, but for 
 
 **What it costs.** In a bucket whose base is under about five hours old, a missing object is found up to 18 s later.
 
-**Not done.** Two workers write `pulse`, which passes a limit of one write a second for each name. Backlogs are given for the first 256 topics, and not the largest.
+**Not done.** Two workers write `pulse`, which passes a limit of one write a second for each name.
+
+**Backlogs beyond 256 topics.** The directory of queues is one value, and never forgets. Evicting from it would need a step that knows every backlog, and would not find the topics that it has already left out. So once it is full, the worker that reports scans the indexes every 10 s, and follows the 128 longest and the oldest of the rest. With fewer topics nothing is scanned.
 
 **A failure of `make test` had the first cause too.** The worker's tests run about a thousand threads in one process, and over a hundred at once waited for its address space.
 A test that started ten workers in one task stalled for over 2 s, and its client gave up. Those tests now connect as commands do.

@@ -62,6 +62,15 @@ pageTest("it shows live rates and waits, and a hot key at its holder", "", async
   }
 });
 
+test("queries count as reads, and not as commits", { timeout: PATIENCE_MS }, () =>
+  eventually(async () => {
+    await run(home, "look", []);
+    const { traffic, workflows } = await (await fetch(`${home}/v1/overview`)).json();
+    const isQueried = workflows.some((it) => it.name === "look" && it.committed_per_second > 0);
+    return isQueried && traffic.per_second.read > 0 && !traffic.per_second.committed;
+  }),
+);
+
 pageTest("keys are listed in pages, and shown as text", "keys", async (page) => {
   for (const batch of ["a", "b", "c"]) {
     const keys = Array.from({ length: 40 }, (_, index) => `list:${batch}${index}`);

@@ -65,7 +65,7 @@ impl Overview {
 /// About how many events and timers are waiting. What has lately been acknowledged may still count.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Backlog {
-    /// Events that are not acknowledged, for each of the first few hundred topics to have any.
+    /// Events that are not acknowledged, for each topic, or for the worst 256.
     pub topics: BTreeMap<String, u64>,
     /// Timers that have not run, whether or not they are due.
     pub timers: u64,
@@ -78,6 +78,7 @@ pub struct Backlog {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Traffic {
     /// Answers by their status, and the engine's counters by their names. Zeros are left out.
+    /// A query's result counts as `read`.
     pub per_second: BTreeMap<String, f64>,
     /// From admitting a request to answering it. `None` if none was answered.
     pub wait_p50_ms: Option<f64>,
@@ -158,6 +159,9 @@ pub struct StoreHealth {
     /// Whether it is in a group of which no majority is running and answers.
     #[serde(default)]
     pub lacks_majority: bool,
+    /// Whether under a quarter of its disk is free, or all will be used within four hours.
+    #[serde(default)]
+    pub is_filling: bool,
     /// What the store is doing by itself. Only the node that decides that has it.
     #[serde(default)]
     pub healing: Option<Healing>,

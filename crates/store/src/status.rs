@@ -82,6 +82,13 @@ pub struct Room {
 }
 
 impl Room {
+    /// By the same bounds as the alerts.
+    fn is_filling(self) -> bool {
+        self.is_short
+            || self.free_bytes < self.size_bytes / 4
+            || self.full_in_s.is_some_and(|seconds| seconds < 4 * 3600)
+    }
+
     /// For people, such as `12.5 GiB free for 3 h`.
     fn describe(self) -> String {
         let free = format!("{:.1} GiB free", self.free_bytes as f64 / f64::from(1 << 30));
@@ -333,6 +340,7 @@ pub fn health(
             program: status.map(|status| status.program.clone()),
             is_sound: status.is_some_and(NodeStatus::is_sound),
             lacks_majority: groups.clone().any(lacks_majority),
+            is_filling: status.and_then(|status| status.room).is_some_and(Room::is_filling),
             healing: status.and_then(|status| status.healing.clone()),
             is_awaited: awaited.contains(&index),
             advice: advice.chain(links.get(&index).cloned()).collect(),
@@ -368,4 +376,19 @@ pub(crate) fn link_advice<'a>(
         Some((*node, format!("store node {node} is slow or out of reach for {whom}. {remedy}")))
     };
     evidence.iter().filter_map(describe).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Room;
+
+    #[test]
+    fn a_disk_is_filling_before_it_is_short() {
+        let is_filling = |free_bytes, full_in_s| {
+            Room { size_bytes: 100, free_bytes, full_in_s, is_short: false, reserve_bytes: 1 }
+                .is_filling()
+        };
+        assert!(is_filling(24, None) && is_filling(90, Some(3600)));
+        assert!(!is_filling(25, None) && !is_filling(90, Some(4 * 3600)));
+    }
 }

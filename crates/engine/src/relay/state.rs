@@ -49,6 +49,8 @@ pub(super) struct State {
     pub timers_late_ms: Recent<u64>,
     /// Why the deployed code cannot run a timer that is due.
     pub stuck_timer: Recent<String>,
+    /// The queues whose backlogs are reported, once the directory has no room for all.
+    pub worst_queues: Recent<Vec<String>>,
     /// How long the last events took to lease.
     pub leasing_ms: u64,
     pub stats: Stats,

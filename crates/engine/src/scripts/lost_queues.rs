@@ -83,6 +83,27 @@ fn assert_no_message_is_left(world: &RefCell<World>) {
 }
 
 #[test]
+fn among_many_topics_the_longest_backlog_and_the_oldest_are_reported() {
+    let world = RefCell::new(World::new());
+    let [a, b, _] = workers(&world);
+    for topic in (0..256).map(|number| format!("drained-{number}")) {
+        a.emit_to(&topic, 1);
+        assert_eq!(b.drain(&topic), 1);
+    }
+    a.emit_to("oldest", 1);
+    a.pass(1000);
+    (0..300).for_each(|number| a.emit_to(&format!("short-{number}"), 2));
+    a.emit_to("longest", 5);
+    a.pass(1000);
+    let topics = finish(a.queues.backlog(&a)).unwrap().topics;
+    assert_eq!((topics["oldest"], topics["longest"], topics.len()), (1, 5, 256));
+
+    a.emit_to("later", 9);
+    a.pass(10_000);
+    assert_eq!(finish(a.queues.backlog(&a)).unwrap().topics["later"], 9);
+}
+
+#[test]
 fn a_topic_goes_on_while_a_shard_that_does_not_have_its_index_is_lost() {
     for (lost, has_emitted) in SHARDS.into_iter().flat_map(|it| [(it, true), (it, false)]) {
         let (world, topic) = (RefCell::new(World::new()), topic_in(other_than(lost)));

@@ -318,6 +318,7 @@ impl Driver {
                     let (submission, responder, slot) = self.requests.remove(ticket.0 as usize);
                     let is_awaited = !submission.command().is_watch()
                         && !matches!(responder.reply_to, ReplyTo::Step(_));
+                    shell.metrics.count_if_query(submission.command(), &answer);
                     outgoing.spent.push(submission);
                     self.tally.count(slot, &answer);
                     if is_awaited && !answer.is_overloaded() {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use leaseflow_engine::Command;
 use leaseflow_protocol::request::{Answer, Outcome};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -13,6 +14,8 @@ pub(crate) struct Metrics {
     pub(crate) answers: Family<[(&'static str, &'static str); 1], Counter>,
     /// The members of `answers`, looked up once.
     by_status: [Counter; STATUSES.len()],
+    /// Those of the `committed` answers that are to queries.
+    queries: Counter,
     pub(crate) peer_bytes: Counter,
     pub(crate) peer_messages_dropped: Counter,
 }
@@ -23,6 +26,7 @@ impl Metrics {
         Self {
             by_status: STATUSES.map(|status| answers.get_or_create(&[("status", status)]).clone()),
             answers,
+            queries: Counter::default(),
             peer_bytes: Counter::default(),
             peer_messages_dropped: Counter::default(),
         }
@@ -41,15 +45,28 @@ impl Metrics {
         counter.inc();
     }
 
+    pub(crate) fn count_if_query(&self, command: &Command, answer: &Answer) {
+        if matches!(command, Command::Query(..) | Command::QueryWithId(..))
+            && !command.is_watch()
+            && matches!(answer, Answer::Decided { outcome: Outcome::Committed { .. }, .. })
+        {
+            self.queries.inc();
+        }
+    }
+
     /// How many answers did not turn their requests away.
     pub(crate) fn served(&self) -> u64 {
         let [committed, aborted, read, ..] = &self.by_status;
         committed.get() + aborted.get() + read.get()
     }
 
-    /// How many have been given, by status.
+    /// How many have been given, by status. A query changes nothing, so it counts as a read.
     pub(crate) fn answer_counts(&self) -> [(&'static str, u64); STATUSES.len()] {
-        std::array::from_fn(|index| (STATUSES[index], self.by_status[index].get()))
+        let mut counts = self.by_status.each_ref().map(Counter::get);
+        let [committed, _, read, ..] = &mut counts;
+        let queries = self.queries.get().min(*committed);
+        (*committed, *read) = (*committed - queries, *read + queries);
+        std::array::from_fn(|index| (STATUSES[index], counts[index]))
     }
 }
 

@@ -64,6 +64,7 @@ impl Store for OldStore {
             program: Some(self.node_program.lock().clone()),
             is_sound: true,
             lacks_majority: false,
+            is_filling: false,
             healing: None,
         };
         Box::pin(async { vec![node] })

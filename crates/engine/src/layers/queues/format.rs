@@ -295,8 +295,13 @@ pub(crate) fn owner_of(key: &Key) -> Option<Tenure> {
     key.name().split('/').nth(1)?.parse().ok().map(Tenure)
 }
 
+/// The queue whose index this is.
+pub(crate) fn queue_of_index(key: &Key) -> Option<&str> {
+    name_after(key, "i/")
+}
+
 pub(crate) fn is_index(key: &Key) -> bool {
-    name_after(key, "i/").is_some()
+    queue_of_index(key).is_some()
 }
 
 /// The queue and the name in a chunk's key, at any site.

@@ -26,7 +26,7 @@ use crate::transaction::Transaction;
 pub(crate) const STEP_CHUNKS_MAX: usize = 64;
 const STEP_PAGES_MAX: usize = 8;
 /// Each is a series in Prometheus.
-const DIRECTORY_QUEUES_MAX: usize = 256;
+pub(crate) const DIRECTORY_QUEUES_MAX: usize = 256;
 /// Each `now_ms` is by its queue's clock.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum QueueStep {
