@@ -1,17 +1,30 @@
 # The latest check of every promise
 
 The verdicts on [the list of promises](../docs/promise-list.md), from [`tools/promise-check`](../tools/promise-check/README.md).
-Every node was its own process, on one machine, and each part below was run once, at `0c3efaf`. The formats' probes compared it with `7d5cfc5`.
-Up to `b36cf9b` only docs, tests and a comment changed. The two tests that the list gained, and the one that changed, were run there.
-The machine was crowded, with a load average of up to 271 on 32 cores, so the runs sent fewer jobs than they would alone. `bench` ran last, when it was nearly idle.
+Every node was its own process, on one machine, at `638abec9`. The load average was 25 to 200 on 32 cores, and two or three parts ran at once.
 
-No check failed. A row marked `known issue` is broken all the same: it names a test that is expected to fail, and that [the known issues](../docs/known-issues.md) or [the fault model](../docs/fault-model.md#what-an-operator-must-never-do) explain.
-One marked `mended since` was a known issue in that run, and no longer names such a test. Those of P65 and P106 passed at `b3a74d71`. The other six rows were not checked again.
+**Of 60 parts, 59 held, and `faults:clocks` failed by a fault of its checker.** `bench`, `tests` and the two probes of old formats were not run, so most rows below are `not checked`: they name only the project's own tests, which `make test` runs.
+The whole run before this one was at `0c3efaf`, and this page's history has it.
 
-- In `faults:endure` one timer ran early by the checker's clock, while a worker's clock was set wrong. [That is allowed](../docs/reference/events.md), since `afterMs` counts from one worker's clock.
-- The longest recovery, 51 s in `faults:five-replicas`, followed the loss of two disks. The cluster answered all the while.
+## The failure of `faults:clocks`
 
-Later commits, and the rows from P124 on, have had no whole run. [In most of one](verify.md#the-long-checks-at-0df8881f), `faults:disks` failed on recovery. [A shorter, independent check](verify.md#an-independent-check-of-the-changes-since-679eb3a4) of `b3a74d71`, `240a58f2` and `71e198ce` found no broken promise,
+`leaseflow verify` found 29 keys "overdue" in a run in which one worker's clock had been an hour ahead. It took `tx.now` for the time. But [one clock ends no key's life](../docs/reference/events.md#the-stores-time), so that worker was right to show them.
+The report gives two of the 29. Less the hour, they were seen 176 and 61 ms before their deadlines. The simulator has always taken the earlier of `tx.now` and the store's time.
+
+Since `826dbf27`, a job that is dated after its own answer is judged by when it was sent. Every other job is judged as before.
+
+| Program | Faults | Verdict |
+|---|---|---|
+| `638abec9` | Only wrong clocks, for 60 s | Failed in the same way, 100 times |
+| `638abec9` with the mended checker | Only wrong clocks, for 120 s, with workers set ahead 12 times | held |
+| The same | The failed run's seed, 607623, with 48 faults. No worker was set ahead, since the seed does not choose offsets. | held |
+
+The 13 rows that name this part stay `BROKEN` below, since a failure stays until the program changes.
+A false alarm is still possible if a clock is ahead by less than an answer is delayed. Its `now_ms` is then past the deadline by no more than that clock's error.
+
+## Earlier checks
+
+[In most of a run at `0df8881f`](verify.md#the-long-checks-at-0df8881f), `faults:disks` failed on recovery. [A shorter, independent check](verify.md#an-independent-check-of-the-changes-since-679eb3a4) of `b3a74d71`, `240a58f2` and `71e198ce` found no broken promise,
 in 225 faults and 2.3 million commits, secured, on both stores. It covered the five promises, split values, watches, the feed, restores, a standby, healing, and the upgrade from `b160eb71`.
 
 <!-- `tools/promise-check/run --record` writes the rest of this page. -->
@@ -20,191 +33,423 @@ in 225 faults and 2.3 million commits, secured, on both stores. It covered the f
 
 | Part | Commit | Seconds | Verdict | Seen |
 |---|---|---|---|---|
-| `bench:paused-owner` | `0c3efaf` | 44 | held | the books balance; served again after 1.9 s |
-| `bench:storms` | `0c3efaf` | 135 | held | the books balance; storm-wake took the worst p99 from 4 to 6 ms; storm-reroute took the worst p99 from 4 to 5 ms; storm-flood took the worst p99 from 5 to 8 ms |
-| `faults:clocks` | `0c3efaf` | 266 | held | 42 faults; recoveries within 4 s; store nodes within 175 MiB |
-| `faults:delays` | `0c3efaf` | 311 | held | 37 faults; 42,907 jobs; recoveries within 7 s; store nodes within 258 MiB |
-| `faults:disks` | `0c3efaf` | 314 | held | 26 faults; 84,898 jobs; recoveries within 5 s; store nodes within 302 MiB |
-| `faults:endure` | `0c3efaf` | 312 | held | 25 faults; 86,009 jobs; allowed by a wrong clock: 4: timer early by our clock, 1 times; recoveries within 4 s; store nodes within 253 MiB |
-| `faults:far-apart` | `0c3efaf` | 401 | held | 23 faults; 20,704 jobs; recoveries within 33 s; store nodes within 155 MiB |
-| `faults:five-replicas` | `0c3efaf` | 353 | held | 19 faults; 95,660 jobs; recoveries within 51 s; store nodes within 330 MiB |
-| `faults:long-pauses` | `0c3efaf` | 296 | held | 11 faults; 89,415 jobs; recoveries within 7 s; store nodes within 260 MiB |
-| `faults:many-workers` | `0c3efaf` | 349 | held | 44 faults; 85,443 jobs; recoveries within 5 s; store nodes within 293 MiB |
-| `faults:more-nodes` | `0c3efaf` | 298 | held | 44 faults; 129,280 jobs; recoveries within 6 s; store nodes within 240 MiB |
-| `faults:reshaping` | `0c3efaf` | 345 | held | 49 faults; 141,233 jobs; recoveries within 4 s; store nodes within 318 MiB |
-| `faults:restless` | `0c3efaf` | 590 | held | 169 faults; 83,474 jobs; every forgery caught; recoveries within 9 s; store nodes within 282 MiB |
-| `faults:shortages` | `0c3efaf` | 328 | held | 37 faults; 141,246 jobs; recoveries within 8 s; store nodes within 307 MiB |
-| `postgres:deposed` | `0c3efaf` | 90 | held | kept    5. delays end, and aborts have no effects |
-| `postgres:outside` | `0c3efaf` | 331 | held | 27 faults; 174,935 jobs |
-| `postgres:shards` | `0c3efaf` | 270 | held | 25 faults; 84,666 jobs |
-| `postgres:verify` | `0c3efaf` | 109 | held | kept    5. delays end, and aborts have no effects |
-| `power:dev` | `0c3efaf` | 95 | held | 15 cuts; 6,375 commits; 122,705 keys; nothing set aside |
-| `power:five-replicas` | `0c3efaf` | 154 | held | 15 cuts; 458 commits; 21,087 keys; nothing set aside |
-| `power:moves` | `0c3efaf` | 170 | held | 14 cuts; 6 `stores` commands; 845 commits; 41,657 keys; nothing set aside |
-| `power:one-replica` | `0c3efaf` | 96 | held | 19 cuts; 2,202 commits; 112,355 keys; nothing set aside |
-| `power:three-replicas` | `0c3efaf` | 158 | held | 13 cuts; 947 commits; 44,098 keys; nothing set aside |
-| `probe:access` | `0c3efaf` | 31 | held | 260 expectations |
-| `probe:bad-input` | `0c3efaf` | 28 | held | 573 expectations |
-| `probe:certificates` | `0c3efaf` | 23 | held | 8 expectations |
-| `probe:clocks` | `0c3efaf` | 46 | held | 15 expectations |
-| `probe:deleted-keys` | `0c3efaf` | 14 | held | 1 expectations |
-| `probe:deploys` | `0c3efaf` | 19 | held | 12 expectations |
-| `probe:descriptors` | `0c3efaf` | 15 | held | 6 expectations |
-| `probe:dev` | `0c3efaf` | 6 | held | 4 expectations |
-| `probe:each` | `0c3efaf` | 15 | held | 2 expectations |
-| `probe:event-leases` | `0c3efaf` | 48 | held | 3 expectations |
-| `probe:folders` | `0c3efaf` | 12 | held | 13 expectations |
-| `probe:forgotten-ids` | `0c3efaf` | 12 | held | 1 expectations |
-| `probe:formats` | `0c3efaf` | 44 | held | 20 expectations |
-| `probe:giving-up` | `0c3efaf` | 25 | held | 5 expectations |
-| `probe:ids` | `0c3efaf` | 3 | held | 36 expectations |
-| `probe:imports` | `0c3efaf` | 24 | held | 13 expectations |
-| `probe:leases` | `0c3efaf` | 49 | held | 1 expectations |
-| `probe:limits` | `0c3efaf` | 11 | held | 39 expectations |
-| `probe:listing` | `0c3efaf` | 57 | held | 183 expectations |
-| `probe:memory` | `0c3efaf` | 19 | held | 2 expectations |
-| `probe:no-majority` | `0c3efaf` | 11 | held | 68 expectations |
-| `probe:old-backup` | `0c3efaf` | 33 | held | 43 expectations |
-| `probe:overload` | `0c3efaf` | 27 | held | 6 expectations |
-| `probe:ping-pong` | `0c3efaf` | 34 | held | 6 expectations |
-| `probe:reporting` | `0c3efaf` | 20 | held | 7 expectations |
-| `probe:restores` | `0c3efaf` | 33 | held | 31 expectations |
-| `probe:routes` | `0c3efaf` | 7 | held | 6 expectations |
-| `probe:sdks` | `0c3efaf` | 49 | held | 3 expectations |
-| `probe:stopping` | `0c3efaf` | 11 | held | 4 expectations |
-| `probe:syncs` | `0c3efaf` | 16 | held | 4 expectations |
-| `probe:values` | `0c3efaf` | 16 | held | 92 expectations |
-| `sabotage:no-sync` | `0c3efaf` | 16 | held | caught, as it must be: after cut 5 (all, at no flush, keeping 30%): client 3's step 112 followed a commit: 200 {'status': 'committed', 'result': 101} |
-| `sabotage:old-disks` | `0c3efaf` | 72 | held | caught, as it must be: 1 commits survive, 2 strict serializability, 3 no stale writes, 4 at most once, 5 aborts have no effects, backups and exports, dead letters, events and timers |
+| `faults:clocks` | `638abec9` | 273 | BROKEN | the five promises |
+| `faults:clocks --kinds wrong_clock --hold 3 --seconds 60` | `638abec9` | 69 | BROKEN | the five promises |
+| `faults:credentials` | `638abec9` | 159 | held | kept    5. delays end, and aborts have no effects |
+| `faults:delays` | `638abec9` | 321 | held | 43 faults; 90,018 jobs; recoveries within 6 s; store nodes within 372 MiB |
+| `faults:disks` | `638abec9` | 298 | held | 25 faults; 174,945 jobs; recoveries within 6 s; store nodes within 394 MiB |
+| `faults:endure` | `638abec9` | 321 | held | 30 faults; 170,991 jobs; recoveries within 3 s; store nodes within 318 MiB |
+| `faults:far-apart` | `638abec9` | 384 | held | 32 faults; 35,575 jobs; recoveries within 21 s; store nodes within 187 MiB |
+| `faults:five-replicas` | `638abec9` | 308 | held | 45 faults; 197,432 jobs; recoveries within 6 s; store nodes within 499 MiB |
+| `faults:long-pauses` | `638abec9` | 304 | held | 12 faults; 143,686 jobs; recoveries within 2 s; store nodes within 278 MiB |
+| `faults:many-workers` | `638abec9` | 313 | held | 40 faults; 88,508 jobs; recoveries within 8 s; store nodes within 339 MiB |
+| `faults:more-nodes` | `638abec9` | 329 | held | 54 faults; 180,797 jobs; recoveries within 8 s; store nodes within 298 MiB |
+| `faults:reshaping` | `638abec9` | 327 | held | 44 faults; 171,930 jobs; recoveries within 9 s; store nodes within 514 MiB |
+| `faults:restless` | `638abec9` | 537 | held | 203 faults; 201,485 jobs; every forgery caught; recoveries within 6 s; store nodes within 485 MiB |
+| `faults:shortages` | `638abec9` | 328 | held | 35 faults; 175,495 jobs; recoveries within 11 s; store nodes within 306 MiB |
+| `faults:witnesses` | `638abec9` | 326 | held | 14 faults; 170,617 jobs; recoveries within 10 s; store nodes within 333 MiB |
+| `postgres:deposed` | `638abec9` | 83 | held | kept    5. delays end, and aborts have no effects |
+| `postgres:outside` | `638abec9` | 306 | held | 29 faults; 274,480 jobs |
+| `postgres:shards` | `638abec9` | 261 | held | 29 faults; 103,707 jobs |
+| `postgres:tokens` | `638abec9` | 106 | held | kept    5. delays end, and aborts have no effects |
+| `postgres:verify` | `638abec9` | 416 | held | kept    5. delays end, and aborts have no effects |
+| `power:dev` | `638abec9` | 89 | held | 33 cuts; 22,710 commits; 123,029 keys; nothing set aside |
+| `power:five-replicas` | `638abec9` | 109 | held | 20 cuts; 2,164 commits; 103,696 keys; nothing set aside |
+| `power:moves` | `638abec9` | 112 | held | 19 cuts; 15 `stores` commands; 4,375 commits; 122,162 keys; nothing set aside |
+| `power:one-replica` | `638abec9` | 87 | held | 33 cuts; 14,969 commits; 123,029 keys; nothing set aside |
+| `power:three-replicas` | `638abec9` | 97 | held | 19 cuts; 2,720 commits; 121,761 keys; nothing set aside |
+| `probe:access` | `638abec9` | 30 | held | 716 expectations |
+| `probe:bad-input` | `638abec9` | 29 | held | 573 expectations |
+| `probe:certificates` | `638abec9` | 13 | held | 8 expectations |
+| `probe:clocks` | `638abec9` | 29 | held | 15 expectations |
+| `probe:cuts` | `638abec9` | 13 | held | 2 expectations |
+| `probe:deleted-keys` | `638abec9` | 9 | held | 1 expectations |
+| `probe:deploys` | `638abec9` | 14 | held | 12 expectations |
+| `probe:descriptors` | `638abec9` | 10 | held | 6 expectations |
+| `probe:dev` | `638abec9` | 3 | held | 4 expectations |
+| `probe:each` | `638abec9` | 8 | held | 2 expectations |
+| `probe:event-leases` | `638abec9` | 44 | held | 3 expectations |
+| `probe:failovers` | `638abec9` | 74 | held | 4 expectations |
+| `probe:folders` | `638abec9` | 5 | held | 13 expectations |
+| `probe:forgotten-ids` | `638abec9` | 7 | held | 1 expectations |
+| `probe:frozen-watch` | `638abec9` | 12 | held | 2 expectations |
+| `probe:giving-up` | `638abec9` | 21 | held | 5 expectations |
+| `probe:ids` | `638abec9` | 1 | held | 36 expectations |
+| `probe:imports` | `638abec9` | 12 | held | 13 expectations |
+| `probe:leases` | `638abec9` | 46 | held | 1 expectations |
+| `probe:limits` | `638abec9` | 3 | held | 39 expectations |
+| `probe:listing` | `638abec9` | 52 | held | 384 expectations |
+| `probe:memory` | `638abec9` | 10 | held | 2 expectations |
+| `probe:no-majority` | `638abec9` | 14 | held | 68 expectations |
+| `probe:overload` | `638abec9` | 23 | held | 6 expectations |
+| `probe:ping-pong` | `638abec9` | 33 | held | 6 expectations |
+| `probe:reporting` | `638abec9` | 24 | held | 7 expectations |
+| `probe:restores` | `638abec9` | 18 | held | 31 expectations |
+| `probe:revocations` | `638abec9` | 4 | held | 2 expectations |
+| `probe:routes` | `638abec9` | 5 | held | 6 expectations |
+| `probe:sdks` | `638abec9` | 48 | held | 3 expectations |
+| `probe:slow-follower` | `638abec9` | 2 | held | 1 expectations |
+| `probe:stopping` | `638abec9` | 4 | held | 4 expectations |
+| `probe:syncs` | `638abec9` | 13 | held | 4 expectations |
+| `probe:values` | `638abec9` | 6 | held | 92 expectations |
+| `sabotage:no-sync` | `638abec9` | 9 | held | caught, as it must be: after cut 6 (all, flush 4 after MANIFEST-, keeping 0%): client 0's step 324 followed a commit: 200 {'status': 'committed', 'result': 323} |
+| `sabotage:old-disks` | `638abec9` | 178 | held | caught, as it must be: 1 commits survive, 2 strict serializability, 3 no stale writes, 4 at most once, 5 aborts have no effects, backups and exports, dead letters, events and timers |
 
-And 271 of the project's own tests, at `0c3efaf1`, `b36cf9b2`.
+And 0 of the project's own tests, at no commit.
 
 ## Each row
 
-Of 123 rows: 102 held, 13 known issue, 8 mended since.
+Of 350 rows: 242 not checked, 69 held in part, 26 held, 13 BROKEN.
 
 | Row | Verdict | By |
 |---|---|---|
-| P1 | held |  |
-| P2 | held |  |
+| P1 | BROKEN | `faults:clocks` |
+| P2 | BROKEN | `faults:clocks` |
 | P3 | held |  |
-| P4 | held |  |
-| P5 | held |  |
-| P6 | held |  |
-| P7 | held |  |
-| P8 | held |  |
-| P9 | held |  |
-| P10 | held |  |
-| P11 | held |  |
-| P12 | known issue | `old_disks_revive_no_group_while_cut_off_from_all_who_know_of_the_move`, `a_copy_of_a_running_node_loses_no_write_though_all_who_know_better_are_down` |
-| P13 | known issue | `old_disks_revive_no_group_while_cut_off_from_all_who_know_of_the_move`, `a_copy_of_a_running_node_loses_no_write_though_all_who_know_better_are_down`, `a_child_that_goes_on_from_an_old_copy_of_a_disk_loses_no_key_from_before_it` |
+| P4 | BROKEN | `faults:clocks` |
+| P5 | BROKEN | `faults:clocks` |
+| P6 | BROKEN | `faults:clocks` |
+| P7 | BROKEN | `faults:clocks` |
+| P8 | BROKEN | `faults:clocks` |
+| P9 | BROKEN | `faults:clocks` |
+| P10 | BROKEN | `faults:clocks` |
+| P11 | held in part | not run: `a_leader_that_is_shown_a_vote_for_itself_that_it_has_forgotten_stands_again` |
+| P12 | held in part | not run: `a_majority_that_is_created_again_waits_for_an_operator`, `a_group_whose_replicas_are_all_created_again_waits_though_no_log_shows_a_write`, `a_marker_vouches_for_nothing_if_a_peer_knows_of_a_later_run` and 12 more |
+| P13 | BROKEN | `faults:clocks` |
 | P14 | held |  |
-| P15 | held |  |
-| P16 | mended since |  |
+| P15 | BROKEN | `faults:clocks` |
+| P16 | held in part | not run: `a_lease_lasts_its_time_whichever_clock_is_wrong`, `a_fast_clock_does_not_put_off_a_timer_that_is_set_for_a_time`, `a_worker_that_was_suspended_with_a_confirmation_undoes_nothing` and 8 more |
 | P17 | held |  |
-| P18 | held |  |
-| P19 | held |  |
+| P18 | held in part | not run: `bench:paused-owner` |
+| P19 | not checked |  |
 | P20 | held |  |
 | P21 | held |  |
 | P22 | held |  |
 | P23 | held |  |
 | P24 | held |  |
 | P25 | held |  |
-| P26 | held |  |
-| P27 | held |  |
-| P28 | held |  |
-| P29 | held |  |
+| P26 | held in part | not run: `a_check_that_another_copy_might_pass_aborts`, `bad_arguments_use_up_no_id_and_a_new_schema_changes_no_outcome` |
+| P27 | held in part | not run: `a_dry_run_says_what_it_would_do_and_does_none_of_it` |
+| P28 | held in part | not run: `the_check_of_a_token_counts_against_the_calls_timeout`, `each_batched_call_keeps_its_own_timeout_while_a_secured_store_is_silent`, `neither_a_timeout_nor_hanging_up_loses_a_workflow` |
+| P29 | held in part | not run: `a_worker_that_freezes_within_an_answer_is_given_up`, `an_admin_call_has_one_timeout_for_all_the_workers` |
 | P30 | held |  |
 | P31 | held |  |
-| P32 | held |  |
+| P32 | held in part | not run: `names_that_share_a_hash_are_as_many_keys`, `time_spent_on_a_transactions_chores_does_not_count_and_its_other_time_does`, `garbage_passes_no_limit_of_a_run` and 2 more |
 | P33 | held |  |
 | P34 | held |  |
 | P35 | held |  |
 | P36 | held |  |
 | P37 | held |  |
-| P38 | held |  |
-| P39 | held |  |
-| P40 | held |  |
-| P41 | held |  |
-| P42 | held |  |
-| P43 | held |  |
-| P44 | held |  |
+| P38 | held in part | not run: `the_escrows_of_workers_that_have_gone_are_folded_back` |
+| P39 | not checked |  |
+| P40 | held in part | not run: `relays_within_relays_take_no_stack`, `a_long_greeting_is_not_waited_for`, `no_peer_can_name_an_index_that_has_no_next` and 4 more |
+| P41 | not checked |  |
+| P42 | held in part | not run: `a_deploy_waits_until_all_that_ran_on_the_old_code_is_durable` |
+| P43 | held in part | not run: `an_enums_members_may_be_computed`, `a_deployment_that_was_accepted_is_loaded_on_a_machine_too_slow_for_its_trial` |
+| P44 | held in part | not run: `a_rollback_removes_no_workflow_unasked`, `dashboard/test/mistakes.test.js` |
 | P45 | held |  |
 | P46 | held |  |
-| P47 | held |  |
-| P48 | held |  |
-| P49 | held |  |
-| P50 | held |  |
-| P51 | held |  |
+| P47 | held in part | not run: `a_lease_lasts_its_time_whichever_clock_is_wrong`, `a_small_jump_of_a_clock_does_not_end_a_lease`, `a_lease_counts_from_its_delivery_however_long_that_took` |
+| P48 | not checked |  |
+| P49 | held in part | not run: `timers_leave_their_queue_though_their_outcomes_would_not_fit_in_one_entry`, `a_timer_runs_though_its_own_id_looks_made_up`, `timers_that_have_run_leave_their_queue_at_a_worker_too_slow_to_remove_them_all_at_once` and 3 more |
+| P50 | held in part | not run: `one_nodes_clock_does_not_move_the_stores_time_though_it_leads_or_another_is_down`, `one_nodes_clock_takes_nothing_off_the_id_window`, `no_timer_runs_before_the_markers_of_the_others_are_back` and 4 more |
+| P51 | held in part | not run: `a_request_with_no_id_or_keys_can_schedule_an_id_that_has_an_outcome`, `no_timer_runs_before_the_markers_of_the_others_are_back` |
 | P52 | held |  |
-| P53 | held |  |
-| P54 | held |  |
-| P55 | held |  |
-| P56 | held |  |
-| P57 | held |  |
-| P58 | held |  |
-| P59 | held |  |
-| P60 | held |  |
-| P61 | held |  |
-| P62 | held |  |
-| P63 | known issue | `each_ends_a_repeated_job_though_no_run_lasts_as_long_as_a_listing` |
-| P64 | held |  |
-| P65 | mended since |  |
-| P66 | known issue | `nodes_that_are_300_ms_apart_commit`, `a_founder_may_be_created_again_while_the_founders_run_two_at_a_time` |
-| P67 | held |  |
-| P68 | held |  |
-| P69 | held |  |
-| P70 | known issue | `a_parent_frees_a_dead_tenures_keys_while_a_child_that_it_is_filling_is_out` |
-| P71 | known issue | `a_move_ends_though_the_load_keeps_every_disk_busy`, `a_hung_node_is_replaced_though_another_cannot_keep_up` |
-| P72 | known issue | `a_child_that_goes_on_from_an_old_copy_of_a_disk_loses_no_key_from_before_it` |
-| P73 | held |  |
-| P74 | held |  |
+| P53 | held in part | not run: `a_limit_leaves_a_dead_letter_too_and_long_arguments_are_not_redone` |
+| P54 | held in part | not run: `a_dead_letter_that_is_listed_and_acknowledged_does_not_come_back`, `a_long_backlog_of_dead_letters_is_counted_until_it_is_discarded` |
+| P55 | held in part | not run: `keys_from_a_start_reflects_every_acknowledged_write`, `a_later_page_has_a_key_whose_deadline_was_put_off_only_in_a_journal`, `a_listing_leaves_out_no_key_that_a_waiting_run_then_renews` and 1 more |
+| P56 | held in part | not run: `an_import_over_keys_in_use_respects_their_leases`, `a_batch_that_is_delivered_after_its_import_has_ended_undoes_nothing`, `a_value_keeps_its_spelling_wherever_it_stands` |
+| P57 | held in part | not run: `an_export_leaves_out_no_key_that_a_waiting_run_then_renews`, `no_key_is_spent_once_an_export_has_left_it_out` |
+| P58 | held in part | not run: `no_stream_is_sent_over_http_1_0_where_a_cut_would_not_show`, `an_export_that_was_cut_fails_behind_a_proxy_that_has_no_chunks`, `an_export_that_is_not_read_gives_way_and_never_ends_cleanly` |
+| P59 | held in part | not run: `a_backup_reaches_whatever_its_name_stands_for_or_fails`, `no_backup_is_taken_of_half_a_restore_unless_that_is_given_up`, `a_backup_of_a_cluster_that_awaits_its_restore_replaces_none_that_has_more` and 1 more |
+| P60 | held in part | not run: `probe:old-backup`, `a_backup_passes_its_check_only_if_it_can_be_restored`, `no_timer_runs_before_the_markers_of_the_others_are_back` and 5 more |
+| P61 | held in part | not run: `a_used_cluster_is_refused_though_it_has_no_keys_left`, `nothing_can_use_a_cluster_whose_restore_has_stopped`, `no_timer_runs_before_the_markers_of_the_others_are_back` and 2 more |
+| P62 | held in part | not run: `a_restore_outlasts_a_worker_that_is_killed_amid_its_parts`, `a_restore_goes_on_with_its_events_and_a_late_part_changes_nothing`, `a_run_from_before_the_store_went_back_cannot_end_the_restore_that_began_again` and 4 more |
+| P63 | held in part | not run: `each_does_every_key_once_though_it_is_killed`, `each_skips_no_key_of_a_cluster_that_was_restored_at_the_same_address`, `each_does_no_key_twice_after_it_has_run_on_another_cluster` and 3 more |
+| P64 | BROKEN | `faults:clocks` |
+| P65 | held in part | not run: `a_leader_whose_large_packets_are_lost_gives_way`, `a_leader_whose_disk_hangs_answers_what_its_followers_have`, `with_no_long_message_each_gives_way_as_soon_as_the_first` and 6 more |
+| P66 | BROKEN | `faults:clocks` |
+| P67 | held in part | not run: `a_flipped_compression_type_is_damage`, `a_node_with_a_bad_sector_mends_itself_once_the_others_serve` |
+| P68 | not checked |  |
+| P69 | held in part | not run: `old_log_files_are_reclaimed_with_no_new_thread`, `a_store_serves_on_with_the_threads_that_it_has` |
+| P70 | not checked |  |
+| P71 | held in part | not run: `two_dead_nodes_of_five_are_replaced_in_turn`, `a_list_with_a_gap_is_not_taken_for_the_order_of_indexes`, `a_move_ends_though_the_load_keeps_every_disk_busy` and 5 more |
+| P72 | held in part | not run: `going_on_without_a_node_is_a_new_incarnation_however_it_is_interrupted`, `going_on_without_a_store_node_while_a_worker_is_frozen`, `a_later_run_that_is_heard_of_late_does_not_undo_going_on_without_a_node` and 4 more |
+| P73 | held in part | not run: `status_names_an_awaited_store_node_and_an_operator_can_go_on_without_it`, `dashboard/test/dashboard.test.js` |
+| P74 | held in part | not run: `a_worker_that_stops_delivers_its_answers_first`, `a_worker_that_stops_delivers_an_answer_that_it_has_begun`, `a_worker_that_is_leaving_hands_over_even_its_hottest_key_and_is_not_missed` and 2 more |
 | P75 | held |  |
-| P76 | held |  |
+| P76 | not checked |  |
 | P77 | held |  |
-| P78 | held |  |
-| P79 | held |  |
-| P80 | known issue | `a_leader_keeps_its_log_short_while_a_snapshot_is_on_its_way` |
-| P81 | held |  |
-| P82 | known issue | `a_burst_does_not_time_out_when_its_link_slows_down` |
-| P83 | held |  |
+| P78 | held in part | not run: `a_burst_of_wide_reads_fetches_a_few_at_a_time`, `a_burst_of_wide_writes_runs_a_few_at_a_time_however_many_executors_are_idle`, `a_burst_of_large_writes_waits_for_the_write_back_and_then_commits` and 4 more |
+| P79 | held in part | not run: `nor_does_it_take_entries_that_could_only_queue_for_raft`, `nor_does_a_node_whose_disk_hangs_keep_its_callers`, `a_leader_with_no_quorum_lets_go_of_clients_that_have_hung_up` |
+| P80 | not checked |  |
+| P81 | held in part | not run: `deleted_keys_and_the_slots_of_a_child_give_back_their_files_and_their_memory` |
+| P82 | held in part | not run: `a_crowd_at_five_times_what_its_store_can_do_keeps_it_busy_and_is_normal_at_once_afterwards`, `a_burst_that_drains_too_slowly_is_refused_and_does_not_time_out`, `a_long_message_that_slows_every_leader_is_begun_again_only_once` and 8 more |
+| P83 | held in part | not run: `first_pages_and_exports_have_every_write_and_leave_journals_to_their_workers`, `a_job_that_runs_again_and_again_lets_others_use_its_keys_in_between`, `a_batch_whose_client_has_stopped_gives_way_however_long_its_timeout` |
 | P84 | held |  |
 | P85 | held |  |
 | P86 | held |  |
 | P87 | held |  |
-| P88 | mended since |  |
-| P89 | held |  |
-| P90 | held |  |
+| P88 | held in part | not run: `a_body_that_comes_after_the_revocation_is_refused`, `a_forwarded_request_does_not_begin_with_a_token_that_is_or_may_be_revoked`, `a_revoked_token_makes_no_other_at_a_worker_that_has_yet_to_hear` and 4 more |
+| P89 | held in part | not run: `the_authority_alone_does_not_make_a_certificate_a_nodes`, `every_port_of_every_node_turns_away_a_missing_foreign_or_revoked_certificate`, `dashboard/test/privacy.test.js` |
+| P90 | held in part | not run: `a_call_that_is_waiting_is_no_longer_allowed_once_its_certificate_is_revoked`, `a_forwarded_request_begins_unless_its_own_certificate_is_revoked`, `a_revocation_holds_in_any_form_of_certificate_and_beside_its_key` and 1 more |
 | P91 | held |  |
-| P92 | held |  |
-| P93 | held |  |
-| P94 | held |  |
-| P95 | known issue | `a_worker_that_is_cut_off_from_a_shard_answers_nothing_once_that_is_restored` |
-| P96 | mended since |  |
-| P97 | known issue | `a_worker_that_is_cut_off_from_a_shard_answers_nothing_once_that_is_restored` |
-| P98 | mended since |  |
-| P99 | held |  |
-| P100 | mended since |  |
-| P101 | held |  |
-| P102 | held |  |
-| P103 | held |  |
-| P104 | held |  |
-| P105 | held |  |
-| P106 | mended since |  |
-| P107 | held |  |
-| P108 | held |  |
-| P109 | held |  |
-| P110 | held |  |
-| P111 | held |  |
-| P112 | held |  |
-| P113 | held |  |
-| P114 | held |  |
-| P115 | known issue | `a_parent_frees_a_dead_tenures_keys_while_a_child_that_it_is_filling_is_out` |
-| P116 | held |  |
-| P117 | known issue | `batches_wait_for_workers_that_drain_very_slowly` |
-| P118 | held |  |
-| P119 | held |  |
-| P120 | held |  |
-| P121 | mended since |  |
-| P122 | held |  |
-| P123 | held |  |
+| P92 | held in part | not run: `sdk/typescript/test/arguments.test.js`, `test_any_exception_that_follows_a_lost_answer_is_unknown`, `sdk/typescript/test/client.test.js` and 3 more |
+| P93 | not checked |  |
+| P94 | held in part | not run: `sdk/typescript/test/routes.test.js`, `sdk/typescript/test/batched.test.js`, `test_advice_with_no_url_retracts_a_route` and 1 more |
+| P95 | held in part | not run: `a_worker_answers_nothing_from_the_moment_that_another_shard_is_restored`, `a_worker_that_is_cut_off_from_a_shard_answers_nothing_once_that_is_restored` |
+| P96 | held in part | not run: `weak_settings_are_refused_unless_accepted`, `turning_replication_back_on_confirms_nothing_until_the_standbys_have_it`, `a_copy_that_follows_under_the_primarys_own_name_confirms_nothing` and 11 more |
+| P97 | not checked |  |
+| P98 | not checked |  |
+| P99 | held in part | not run: `nodes_that_went_on_by_themselves_serve_nothing_once_they_hear_of_the_move` |
+| P100 | not checked |  |
+| P101 | not checked |  |
+| P102 | not checked |  |
+| P103 | not checked |  |
+| P104 | held in part | not run: `a_lease_lasts_its_time_whichever_clock_is_wrong`, `an_event_that_crashes_its_consumer_is_parted_from_the_others`, `an_outage_that_ends_in_a_new_incarnation_runs_no_lease_down` and 3 more |
+| P105 | not checked |  |
+| P106 | not checked |  |
+| P107 | not checked |  |
+| P108 | held in part | not run: `nor_does_a_node_whose_disk_hangs_keep_its_callers`, `a_store_node_whose_disk_hangs_still_stops_when_it_is_told_to`, `a_store_nodes_clients_leave_room_for_its_peers` and 1 more |
+| P109 | not checked |  |
+| P110 | not checked |  |
+| P111 | not checked |  |
+| P112 | not checked |  |
+| P113 | not checked |  |
+| P114 | not checked |  |
+| P115 | not checked |  |
+| P116 | not checked |  |
+| P117 | not checked |  |
+| P118 | not checked |  |
+| P119 | not checked |  |
+| P120 | not checked |  |
+| P121 | not checked |  |
+| P122 | not checked |  |
+| P123 | not checked |  |
+| P124 | not checked |  |
+| P125 | not checked |  |
+| P126 | not checked |  |
+| P127 | not checked |  |
+| P128 | not checked |  |
+| P129 | not checked |  |
+| P130 | not checked |  |
+| P131 | not checked |  |
+| P132 | not checked |  |
+| P133 | held in part | not run: `nobody_is_elected_without_an_entry_that_a_worker_has_witnessed`, `a_deposed_leader_commits_nothing_over_an_entry_that_a_worker_has_witnessed`, `an_operator_can_end_the_wait_for_an_entry_that_a_worker_has_witnessed` and 5 more |
+| P134 | not checked |  |
+| P135 | not checked |  |
+| P136 | not checked |  |
+| P137 | not checked |  |
+| P138 | not checked |  |
+| P139 | not checked |  |
+| P140 | not checked |  |
+| P141 | not checked |  |
+| P142 | not checked |  |
+| P143 | not checked |  |
+| P144 | not checked |  |
+| P145 | not checked |  |
+| P146 | not checked |  |
+| P147 | not checked |  |
+| P148 | not checked |  |
+| P149 | not checked |  |
+| P150 | not checked |  |
+| P151 | not checked |  |
+| P152 | not checked |  |
+| P153 | not checked |  |
+| P154 | not checked |  |
+| P155 | not checked |  |
+| P156 | not checked |  |
+| P157 | not checked |  |
+| P158 | not checked |  |
+| P159 | not checked |  |
+| P160 | not checked |  |
+| P161 | not checked |  |
+| P162 | not checked |  |
+| P163 | not checked |  |
+| P164 | not checked |  |
+| P165 | not checked |  |
+| P166 | not checked |  |
+| P167 | not checked |  |
+| P168 | not checked |  |
+| P169 | not checked |  |
+| P170 | not checked |  |
+| P171 | not checked |  |
+| P172 | not checked |  |
+| P173 | not checked |  |
+| P174 | not checked |  |
+| P175 | not checked |  |
+| P176 | not checked |  |
+| P177 | not checked |  |
+| P178 | not checked |  |
+| P179 | not checked |  |
+| P180 | not checked |  |
+| P181 | not checked |  |
+| P182 | not checked |  |
+| P183 | not checked |  |
+| P184 | not checked |  |
+| P185 | not checked |  |
+| P186 | not checked |  |
+| P187 | not checked |  |
+| P188 | not checked |  |
+| P189 | not checked |  |
+| P190 | not checked |  |
+| P191 | not checked |  |
+| P192 | not checked |  |
+| P193 | not checked |  |
+| P194 | not checked |  |
+| P195 | not checked |  |
+| P196 | not checked |  |
+| P197 | not checked |  |
+| P198 | not checked |  |
+| P199 | not checked |  |
+| P200 | not checked |  |
+| P201 | not checked |  |
+| P202 | not checked |  |
+| P203 | not checked |  |
+| P204 | held in part | not run: `a_clients_watch_outlasts_its_worker_and_ends_with_an_abort`, `sdk/typescript/test/watches.test.js` |
+| P205 | not checked |  |
+| P206 | not checked |  |
+| P207 | held in part | not run: `sdk/typescript/test/events.test.js`, `docs/tests/api.test.js` |
+| P208 | held in part | not run: `sdk/typescript/test/events.test.js` |
+| P209 | not checked |  |
+| P210 | not checked |  |
+| P211 | not checked |  |
+| P212 | not checked |  |
+| P213 | not checked |  |
+| P214 | not checked |  |
+| P215 | not checked |  |
+| P216 | held in part | not run: `commits_go_on_while_a_snapshot_shows_what_came_before`, `a_snapshot_waits_for_a_paused_worker_until_it_is_retired`, `an_import_that_would_keep_too_many_large_before_images_waits_for_the_snapshot_to_end` and 2 more |
+| P217 | not checked |  |
+| P218 | not checked |  |
+| P219 | not checked |  |
+| P220 | held in part | not run: `a_cluster_that_is_killed_whole_is_restored_to_a_chosen_second`, `a_request_that_stalls_is_sent_again_and_slow_cuts_are_written_together` |
+| P221 | not checked |  |
+| P222 | not checked |  |
+| P223 | not checked |  |
+| P224 | not checked |  |
+| P225 | not checked |  |
+| P226 | not checked |  |
+| P227 | not checked |  |
+| P228 | not checked |  |
+| P229 | not checked |  |
+| P230 | not checked |  |
+| P231 | not checked |  |
+| P232 | not checked |  |
+| P233 | not checked |  |
+| P234 | not checked |  |
+| P235 | not checked |  |
+| P236 | held in part | not run: `a_split_that_waits_for_a_node_serves_every_key_and_ends_once_it_is_back_or_replaced`, `a_crash_while_slots_move`, `seeded_spreading_never_costs_a_right_answer` and 2 more |
+| P237 | not checked |  |
+| P238 | not checked |  |
+| P239 | not checked |  |
+| P240 | held in part | not run: `bench:paused-owner` |
+| P241 | held in part | not run: `a_stopped_workers_keys_and_work_are_taken_over_as_soon_as_its_port_closes`, `a_tenure_that_stops_renewing_expires_for_good`, `a_late_renewal_earns_grace_for_that_tenure_alone_and_it_wears_off` and 1 more |
+| P242 | held in part | not run: `a_leader_is_replaced_before_any_timeout_only_if_it_is_seen_to_be_gone`, `a_leader_whose_packets_are_delayed_gives_way`, `a_leader_that_loses_a_quarter_of_its_packets_gives_way` and 3 more |
+| P243 | not checked |  |
+| P244 | not checked |  |
+| P245 | not checked |  |
+| P246 | held in part | not run: `rule_17_a_revocation_waits_until_all_that_ran_for_the_token_is_durable`, `a_worker_that_was_stopped_through_a_revocation_gives_the_token_nothing` |
+| P247 | not checked |  |
+| P248 | not checked |  |
+| P249 | not checked |  |
+| P250 | held in part | not run: `an_authority_is_replaced_with_no_moment_at_which_nodes_cannot_connect`, `sdk/typescript/test/secured.test.js` |
+| P251 | not checked |  |
+| P252 | not checked |  |
+| P253 | not checked |  |
+| P254 | not checked |  |
+| P255 | not checked |  |
+| P256 | not checked |  |
+| P257 | not checked |  |
+| P258 | not checked |  |
+| P259 | not checked |  |
+| P260 | not checked |  |
+| P261 | not checked |  |
+| P262 | not checked |  |
+| P263 | not checked |  |
+| P264 | not checked |  |
+| P265 | not checked |  |
+| P266 | not checked |  |
+| P267 | not checked |  |
+| P268 | not checked |  |
+| P269 | not checked |  |
+| P270 | not checked |  |
+| P271 | not checked |  |
+| P272 | not checked |  |
+| P273 | not checked |  |
+| P274 | not checked |  |
+| P275 | not checked |  |
+| P276 | not checked |  |
+| P277 | not checked |  |
+| P278 | not checked |  |
+| P279 | not checked |  |
+| P280 | not checked |  |
+| P281 | not checked |  |
+| P282 | not checked |  |
+| P283 | not checked |  |
+| P284 | not checked |  |
+| P285 | not checked |  |
+| P286 | not checked |  |
+| P287 | not checked |  |
+| P288 | not checked |  |
+| P289 | not checked |  |
+| P290 | not checked |  |
+| P291 | not checked |  |
+| P292 | not checked |  |
+| P293 | not checked |  |
+| P294 | not checked |  |
+| P295 | not checked |  |
+| P296 | not checked |  |
+| P297 | not checked |  |
+| P298 | held in part |  |
+| P299 | not checked |  |
+| P300 | not checked |  |
+| P301 | not checked |  |
+| P302 | not checked |  |
+| P303 | not checked |  |
+| P304 | not checked |  |
+| P305 | not checked |  |
+| P306 | not checked |  |
+| P307 | not checked |  |
+| P308 | not checked |  |
+| P309 | not checked |  |
+| P310 | not checked |  |
+| P311 | not checked |  |
+| P312 | not checked |  |
+| P313 | not checked |  |
+| P314 | not checked |  |
+| P315 | not checked |  |
+| P316 | not checked |  |
+| P317 | not checked |  |
+| P318 | not checked |  |
+| P319 | not checked |  |
+| P320 | not checked |  |
+| P321 | not checked |  |
+| P322 | not checked |  |
+| P323 | not checked |  |
+| P324 | not checked |  |
+| P325 | not checked |  |
+| P326 | not checked |  |
+| P327 | not checked |  |
+| P328 | not checked |  |
+| P329 | not checked |  |
+| P330 | not checked |  |
+| P331 | not checked |  |
+| P332 | not checked |  |
+| P333 | held in part | not run: `sdk/typescript/test/watch-token.test.js`, `a_token_ends_on_open_connections_and_streams_and_says_when`, `a_token_is_refused_from_its_end_though_it_is_still_on_the_list` and 2 more |
+| P334 | held in part | not run: `a_prefix_shows_its_own_keys_by_every_way_and_no_other_key_by_any`, `a_prefix_shows_no_outcome_or_failure_even_beside_other_scopes`, `each_call_turns_away_a_missing_wrong_revoked_or_under_scoped_token` |
+| P335 | held in part | not run: `a_client_whose_token_file_is_replaced_under_load_sees_no_error`, `sdk/typescript/test/secured.test.js`, `test_a_token_file_is_replaced_under_load_and_no_call_fails` and 2 more |
+| P336 | held in part | not run: `a_jwt_reads_its_prefix_is_refused_the_rest_and_fails_once_it_has_expired`, `a_forged_oversized_or_unmatched_jwt_gets_no_token_and_says_why`, `a_jwt_has_every_matching_rules_scopes_and_removing_one_revokes_its_token` and 2 more |
+| P337 | held in part | not run: `an_export_an_import_and_a_refusal_are_in_the_log_after_every_node_is_killed`, `every_administrative_call_is_in_the_log_and_no_acknowledgement_hides_one`, `a_token_whose_reads_are_audited_has_each_in_the_log_by_every_way` and 3 more |
+| P338 | not checked |  |
+| P339 | not checked |  |
+| P340 | not checked |  |
+| P341 | not checked |  |
+| P342 | not checked |  |
+| P343 | not checked |  |
+| P344 | not checked |  |
+| P345 | not checked |  |
+| P346 | not checked |  |
+| P347 | not checked |  |
+| P348 | not checked |  |
+| P349 | not checked |  |
+| P350 | not checked |  |
