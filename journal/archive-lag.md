@@ -35,3 +35,21 @@ The upload needs only the sealed journal, so it now **begins when the tenure exp
 The keeper's death adds little: the next begins at the same expiry, and reads one cut.
 
 This is from reading the code and the recoveries' times. It has not been run on many machines.
+
+## Measurements
+
+Four workers settled 200 rides a second for 60 s, with MinIO behind a proxy, on a busy machine. The old and the new ran at the same time, three times. Each figure is a run's worst lag in seconds, with the range of the medians.
+
+| The proxy | `638abec9` | Now |
+|---|---|---|
+| Adds 20 ms, and never answers 1% of requests | 41, 34, 52 (22 to 24) | 1.8, 1.3, 2.1 (0.5 to 0.6) |
+| Adds 0.7 s to each write | 33, 35, 35 (16 to 17) | 4.1, 4.1, 4.5 (3.1 to 3.3) |
+| Adds 0.7 s to each read too | 39, 38, 41 (18 to 21) | 5.6, 5.6, 5.9 (4.1 to 4.3) |
+
+In the last two rows the old lag grew all through the run, and the new one was steady. Reading the head while the keeper waits for the next cut would save a round trip, but leave a rival longer unseen.
+
+`lost-zone-killed` on 12 workers, alternately, had worst lags of 20.3, 8.5 and 4.6 s before, and 4.8, 5.7 and 4.0 s after. The machine's load was over 130, and three of those runs left half of their rides or more undone, so this shows little.
+
+## What is left
+
+The keeper's checks list every segment, and a period has 300,000 of them at 300 workers. A base of 2 billion keys waited about a minute after its last key, probably for the listing of its pages. What such listings do to MinIO's other requests is not measured.
