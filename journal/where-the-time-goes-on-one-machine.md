@@ -132,7 +132,7 @@ We also tried asking for no proof of addition once a part has read a key whole. 
   They would also take the records' logs off the disk. But with *no* disk p99 is 11.5 ms at 200,000, and they do nothing for the engine. So we expect them to give about 200,000 within 10 ms at best, and not 300,000.
 - **The journals' leader** is 67% busy at 100,000 and 75% at 200,000, so nearly all its cost is for each entry and call. Its profile is flat, and two thirds of it is outside the kernel.
 - **The engine** still takes 17 µs for a settle, against a goal of 8. No function of ours but the workflow's run has 3% of its own time.
-- **Flat profiles are what profile-guided optimization is for.** Whether `make optimized` helps now was not measured.
+- **Flat profiles are what profile-guided optimization is for.** `make optimized` was [measured and mended later](optimized-build.md).
 
 Sample at a rate that is far from the beats. At 999 Hz, `perf` put 56% of an engine's time in one kernel function, where in other runs `/proc` gave the whole kernel 3 to 5%.
 

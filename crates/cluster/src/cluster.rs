@@ -363,6 +363,12 @@ impl Deref for Guard {
 
 impl Drop for Guard {
     fn drop(&mut self) {
+        // A program that is built to count its branches writes the counts only as it exits.
+        if std::env::var_os("LLVM_PROFILE_FILE").is_some()
+            && let Err(error) = self.0.down()
+        {
+            eprintln!("warning: {error:#}");
+        }
         // Signalled all at once, and then awaited. `kill` reports what goes wrong.
         for node in &self.0.nodes {
             let _ = node.signal(node.crash_signal());
