@@ -76,18 +76,20 @@ async fn relay(client: TcpStream, server: String, harm: Arc<Mutex<Harm>>) -> io:
             let text = String::from_utf8_lossy(&buffer[..length]);
             let line = text.lines().next().unwrap_or_default().to_owned();
             let is = |(method, path): (&str, &str)| line.starts_with(method) && line.contains(path);
-            let (stalls, delay) = {
+            let (stall, delay) = {
                 let harm = &mut *harm.lock().unwrap();
                 harm.repeats += usize::from(harm.awaited.remove(&line));
                 let stall = harm.stalls.iter().position(|it| is(*it));
                 harm.awaited.extend(stall.map(|_| line.clone()));
                 harm.cuts.extend(is(("PUT ", "/cuts/")).then(|| line.clone()));
                 harm.cuts_max = harm.cuts_max.max(harm.cuts.len());
-                (stall.map(|it| harm.stalls.remove(it)).is_some(), harm.cut_delay)
+                (stall.map(|it| harm.stalls.remove(it)), harm.cut_delay)
             };
-            if stalls {
+            if let Some(stall) = stall {
                 while let Ok(1..) = requests.read(&mut buffer).await {}
-                harm.lock().unwrap().awaited.remove(&line);
+                // It may have been the second copy of a request that was only slow.
+                let harm = &mut *harm.lock().unwrap();
+                harm.stalls.extend(harm.awaited.remove(&line).then_some(stall));
                 break;
             } else if is(("PUT ", "/cuts/")) {
                 tokio::time::sleep(delay).await;
@@ -131,8 +133,10 @@ async fn a_request_that_stalls_is_sent_again_and_slow_cuts_are_written_together(
     // Every cut waits for each of these.
     let stalls = [("PUT ", "/log/"), ("PUT ", "/cuts/"), ("PUT ", "/head-"), ("GET ", "/head-")];
     harm.lock().unwrap().stalls = stalls.into();
-    pay("stalled").await;
-    let have_come = async || (harm.lock().unwrap().repeats == stalls.len()).then_some(());
+    let have_come = async || {
+        pay("stalled").await;
+        (harm.lock().unwrap().repeats == stalls.len()).then_some(())
+    };
     eventually("a second copy of each", have_come).await;
 
     *harm.lock().unwrap() = Harm { cut_delay: Duration::from_millis(1200), ..Harm::default() };
