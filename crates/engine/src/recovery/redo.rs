@@ -10,6 +10,9 @@
 //! keys held. A shard frees the keys only after it has their last after-images (rule 4). A backup
 //! does step 2 alone, on live journals.
 //!
+//! The first page is asked for beside the seal, which saves a commit. It may be read first, so it
+//! counts only if the journal already ended where it was sealed.
+//!
 //! A shard that has been split may have one group out. So while it is slow, it is told now and then
 //! which slots are written back, and its other groups free their keys. No step waits for that.
 
@@ -54,6 +57,9 @@ pub struct Redo {
     groups: Groups,
     retires: bool,
     state: RedoState,
+    /// The read that was made beside the seal, until it is answered.
+    early_read: Option<CallId>,
+    sealed_end: Option<Sequence>,
     scan: Scan,
     /// The newest after-image about each key, of those read so far.
     images: Map<Key, Record>,
@@ -75,7 +81,10 @@ impl Redo {
 
     /// Seals the journal first, and retires the tenure afterwards.
     pub fn recovery(tenure: Tenure, layout: Layout) -> Self {
-        Self::starting(JournalRequest::Seal, RedoState::Sealing, tenure, layout)
+        let mut redo = Self::starting(JournalRequest::Seal, RedoState::Sealing, tenure, layout);
+        let read = JournalRequest::Read { after: Sequence::default() };
+        redo.early_read = Some(redo.calls.push(Request::Journal(tenure, read)));
+        redo
     }
 
     fn starting(first: JournalRequest, state: RedoState, tenure: Tenure, layout: Layout) -> Self {
@@ -87,6 +96,8 @@ impl Redo {
             layout,
             retires: state == RedoState::Sealing,
             state,
+            early_read: None,
+            sealed_end: None,
             scan: Scan::default(),
             images: Map::default(),
             calls,
@@ -160,7 +171,7 @@ impl Redo {
         if !self.calls.is_in_flight(call) {
             return;
         }
-        let succeeded = reply.ok().and_then(|reply| self.advance(reply)).is_some();
+        let succeeded = reply.ok().and_then(|reply| self.advance(call, reply)).is_some();
         self.calls.finish(call, succeeded, now_ms);
         if let Some(group) = call.group {
             self.retire_if_written_back(self.groups.shard_of(group));
@@ -184,9 +195,18 @@ impl Redo {
 
     /// `None` if the reply is of no use. That includes an entry in a newer
     /// format, which must be left for a worker that can read it.
-    fn advance(&mut self, reply: Reply) -> Option<()> {
+    fn advance(&mut self, call: CallId, reply: Reply) -> Option<()> {
         match (self.state, reply) {
-            (RedoState::Sealing, Reply::Journal { sealed: true, .. }) => self.read_on(),
+            (RedoState::Sealing, Reply::Journal { sealed: true, end }) => {
+                (self.state, self.sealed_end) = (RedoState::Reading, Some(end));
+                self.read_on();
+            }
+            (_, Reply::Entries { end, .. })
+                if self.early_read == Some(call) && self.sealed_end != Some(end) =>
+            {
+                self.early_read = None;
+                self.read_on();
+            }
             (RedoState::Reading, Reply::Entries { entries, end }) => {
                 for AfterImage { key, record } in self.scan.take(&entries, end)? {
                     let newest = self.images.entry(key).or_default();
@@ -194,6 +214,7 @@ impl Redo {
                         *newest = record;
                     }
                 }
+                self.early_read = None;
                 self.read_on();
             }
             (RedoState::WritingBack { .. } | RedoState::Leaving, Reply::Done) => {}
@@ -203,10 +224,15 @@ impl Redo {
     }
 
     fn read_on(&mut self) {
+        if self.state == RedoState::Sealing || self.early_read.is_some() {
+            return;
+        }
         if let Some(read) = self.scan.request() {
-            self.state = RedoState::Reading;
             self.calls.push(Request::Journal(self.tenure, read));
             return;
+        }
+        if self.retires {
+            tracing::info!(keys = self.images.len(), "writing back the journal of {}", self.tenure);
         }
         self.state = RedoState::WritingBack { end: self.scan.position() };
         self.write_back();
@@ -244,6 +270,79 @@ impl Redo {
         if self.pending(shard).next().is_none() && self.unretired.remove(&shard) {
             assert!(self.images.is_empty(), "rule 4: write-backs come before retirements");
             self.calls.push(Request::Records(shard, RecordRequest::Retire(self.tenure)));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use leaseflow_machines::Journals;
+    use leaseflow_protocol::FencingToken;
+
+    use super::*;
+    use crate::entry::Entry;
+
+    const DEAD: Tenure = Tenure(1);
+
+    fn append(journals: &mut Journals, number: u64) {
+        let record = Record { token: FencingToken(1), ..Record::default() };
+        let image = AfterImage { key: Key::user(&number.to_string()), record };
+        let entry = postcard::to_stdvec(&Entry::AfterImages(vec![image])).unwrap().into();
+        journals.apply(DEAD, JournalRequest::Append { sequence: Sequence(number), entry });
+    }
+
+    /// Serves a recovery, whose first two calls have been given `replies`. Gives how many more reads it
+    /// makes, and how many keys it writes back before it retires the tenure.
+    fn finish(
+        mut redo: Redo,
+        mut journals: Journals,
+        replies: [(CallId, Reply); 2],
+    ) -> (usize, usize) {
+        replies.into_iter().for_each(|(call, reply)| redo.handle(0, call, Ok(reply)));
+        let (mut reads, mut keys) = (0, 0);
+        loop {
+            let (call, request) = redo.poll(0).expect("it has yet to retire the tenure");
+            let reply = match request {
+                Request::Journal(_, read) => {
+                    reads += 1;
+                    journals.apply(DEAD, read)
+                }
+                Request::Records(_, RecordRequest::WriteBack(images)) => {
+                    keys += images.iter().count();
+                    Reply::Done
+                }
+                _ => return (reads, keys),
+            };
+            redo.handle(0, call, Ok(reply));
+        }
+    }
+
+    fn begun() -> (Redo, Journals, [CallId; 2]) {
+        let (mut redo, mut journals) = (Redo::recovery(DEAD, Layout::even(1)), Journals::default());
+        append(&mut journals, 1);
+        let calls = [(); 2].map(|()| redo.poll(0).unwrap().0);
+        (redo, journals, calls)
+    }
+
+    const READ: JournalRequest = JournalRequest::Read { after: Sequence(0) };
+
+    #[test]
+    fn a_recovery_seals_and_reads_in_one_round_trip() {
+        let (redo, mut journals, [seal, read]) = begun();
+        let replies = [(seal, JournalRequest::Seal), (read, READ)]
+            .map(|(call, request)| (call, journals.apply(DEAD, request)));
+        assert_eq!(finish(redo, journals, replies), (0, 1));
+    }
+
+    #[test]
+    fn a_read_that_overtakes_its_seal_misses_no_commit_whichever_is_answered_first() {
+        for is_read_answered_first in [false, true] {
+            let (redo, mut journals, [seal, read]) = begun();
+            let page = journals.apply(DEAD, READ);
+            append(&mut journals, 2);
+            let mut replies = [(seal, journals.apply(DEAD, JournalRequest::Seal)), (read, page)];
+            replies.rotate_left(is_read_answered_first.into());
+            assert_eq!(finish(redo, journals, replies), (1, 2));
         }
     }
 }

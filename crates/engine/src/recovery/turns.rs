@@ -3,6 +3,9 @@
 //! Rendezvous hashing orders the workers for each tenure, and the first begins at once.
 //! The others step in at intervals that double, and each for one tenure at a time. So a recovery
 //! that is slow for want of room in the store is made by a few workers, however many there are.
+//!
+//! A recovery that is late while many others are is waiting for the store, and a second one would only
+//! add to the queue. So the intervals grow with the number of tenures that are left to recover.
 
 use std::collections::BTreeMap;
 
@@ -15,6 +18,9 @@ use crate::calls::CallId;
 
 /// How long the second in line leaves a recovery to the first.
 const RECOVERY_STAGGER_MS: u64 = 300;
+/// Added to that for each other tenure that is left to recover. It is little, since among many
+/// workers one is nearly always slow.
+const STAGGER_MS_PER_OTHER: u64 = 5;
 
 /// The ended tenures that are not retired yet, and when this worker steps in.
 #[derive(Default)]
@@ -27,13 +33,14 @@ pub(crate) struct Recoveries {
 
 struct Turn {
     ended_ms: u64,
+    stagger_ms: u64,
     /// This worker's place in line, from 0.
     place: usize,
 }
 
 impl Turn {
     fn due_ms(&self) -> u64 {
-        self.ended_ms + ((1 << self.place.min(32)) - 1) * RECOVERY_STAGGER_MS
+        self.ended_ms + ((1 << self.place.min(32)) - 1) * self.stagger_ms
     }
 }
 
@@ -46,14 +53,16 @@ impl Recoveries {
             return self.waiting.clear();
         };
         let ended = view.members.iter().filter(|member| member.expiry_reason.is_some());
+        let others = ended.clone().skip(1).count() as u64;
+        let stagger_ms = RECOVERY_STAGGER_MS + others * STAGGER_MS_PER_OTHER;
         for member in ended.filter(|member| !self.running.contains_key(&member.tenure)) {
             let own_hash = rendezvous_hash(member.tenure, own);
             let place = view
                 .live()
                 .filter(|it| rendezvous_hash(member.tenure, it.tenure) < own_hash)
                 .count();
-            self.waiting.entry(member.tenure).or_insert(Turn { ended_ms: now_ms, place }).place =
-                place;
+            let ended_ms = self.waiting.get(&member.tenure).map_or(now_ms, |turn| turn.ended_ms);
+            self.waiting.insert(member.tenure, Turn { ended_ms, stagger_ms, place });
         }
     }
 
@@ -68,7 +77,11 @@ impl Recoveries {
         let Some(redo) = self.running.get_mut(&tenure) else { return false };
         let was_done = redo.is_done();
         redo.handle(now_ms, call, reply);
-        redo.is_done() && !was_done
+        let has_ended = redo.is_done() && !was_done;
+        if has_ended {
+            tracing::info!("recovered {tenure}");
+        }
+        has_ended
     }
 
     pub(crate) fn poll(
@@ -103,6 +116,7 @@ impl Recoveries {
             }
             self.stepped_in = Some(tenure);
         }
+        tracing::info!(place_in_line = turn.place, "recovering {tenure}");
         self.waiting.remove(&tenure);
         Some(tenure)
     }
@@ -158,7 +172,23 @@ mod tests {
         let at_once = begun_by(0);
         assert_eq!(at_once.len(), WORKERS as usize);
         assert_eq!(BTreeSet::from_iter(at_once).len(), WORKERS as usize);
-        assert!(begun_by(RECOVERY_STAGGER_MS).len() > WORKERS as usize);
+        let stagger_ms = RECOVERY_STAGGER_MS + u64::from(WORKERS) * STAGGER_MS_PER_OTHER;
+        assert!(begun_by(stagger_ms).len() > WORKERS as usize);
+    }
+
+    #[test]
+    fn nobody_steps_in_soon_while_many_recoveries_are_late_but_only_for_a_straggler() {
+        assert_eq!(begun_by(2 * RECOVERY_STAGGER_MS).len(), WORKERS as usize);
+        let (many, layout) = (view_of(WORKERS, WORKERS), Layout::even(1));
+        let (mut last, groups) = (many.clone(), Groups::unsplit(&layout));
+        last.members.drain(..WORKERS as usize - 1);
+        let recovers_the_last = |own: &&Member| {
+            let mut recoveries = Recoveries::default();
+            recoveries.handle_view(0, &many, Some(own.tenure));
+            recoveries.handle_view(RECOVERY_STAGGER_MS, &last, Some(own.tenure));
+            recoveries.poll(RECOVERY_STAGGER_MS, &layout, &groups).is_some()
+        };
+        assert_eq!(many.live().filter(recovers_the_last).count(), 2);
     }
 
     #[test]
