@@ -111,6 +111,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [Dials that feed a collapse](dial-storms.md)
 - [A crowd that is late](lateness.md): two loops that make more work of lateness, and a zone's return
 - [A silent zone, and its return](silent-zones.md)
+- [The path of a failover](failover-path.md): its round trips, and whether to fence the journals
 - [Hundreds of workers](hundreds-of-workers.md): an overload that did not end, what a thin worker costs, and where its waits come from
 - [A failover that opens no connection](standing-connections.md): streams on a standing connection, against spare connections
 - [Beats and gateways](gateways.md): how 300 thin workers stopped calling every store node

@@ -17,6 +17,8 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 /// How far a stream's writer may be ahead of its reader. So it is also all that one stream can queue
 /// in front of the others.
 const WINDOW_BYTES: u32 = 256 << 10;
+/// The same towards the end that opens. A page of a journal, which a recovery waits for, takes one trip.
+const ANSWER_WINDOW_BYTES: u32 = 1536 << 10;
 /// On one connection.
 const STREAMS_MAX: u32 = 1024;
 
@@ -29,8 +31,8 @@ pub async fn connect(
     connection: impl AsyncRead + AsyncWrite + Unpin,
 ) -> io::Result<(Opener, impl Future<Output = io::Result<()>>)> {
     let handshake = client::Builder::new()
-        .initial_window_size(WINDOW_BYTES)
-        .initial_connection_window_size(WINDOW_BYTES * STREAMS_MAX)
+        .initial_window_size(ANSWER_WINDOW_BYTES)
+        .initial_connection_window_size(ANSWER_WINDOW_BYTES * STREAMS_MAX)
         // A dropped stream is forgotten at once, and not by the wall clock, which a simulation lacks.
         // What still arrives for it is then an error, though a harmless one.
         .max_concurrent_reset_streams(0)

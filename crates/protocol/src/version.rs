@@ -104,6 +104,8 @@ impl ClusterVersion {
     pub const TRIALS: Self = Self(26);
     /// A crowded store's clients open streams on a standing connection to each node.
     pub const STREAMS: Self = Self(26);
+    /// A candidate asks for a vote on the connection of its pre-vote.
+    pub const ONE_DIAL_ELECTIONS: Self = Self(26);
     /// The last release's. A worker serves no earlier one: it raises such a cluster to this first.
     pub const OLDEST_SERVED: Self = Self(25);
     /// The last of these.

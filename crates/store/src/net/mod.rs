@@ -133,6 +133,7 @@ pub enum Service {
     /// The replica sends the fingerprints of its last entries, and then answers a leader's requests.
     Append,
     Vote,
+    /// After one answer, it goes on as `Vote`.
     PreVote,
     Snapshot,
     TransferLeader,

@@ -34,6 +34,8 @@ pub(super) enum Harm {
     Delays,
     /// One packet in ten waits up to 60 ms, as for a core.
     Jitters,
+    /// Round trips take so many milliseconds in the mean, and a hundredth five times that.
+    Scatters(u64),
     /// Everything takes so many milliseconds.
     Takes(u64),
     /// Each connection carries [`NARROW_BYTES_PER_SECOND`], however much its sender's machine takes.
@@ -130,6 +132,10 @@ fn delay(link: &(String, String), timeout: Duration) -> Duration {
         Some(Harm::Jitters) => Duration::from_millis(
             random.random_range(0..60) * u64::from(random.random_ratio(1, 10)),
         ),
+        Some(Harm::Scatters(ms)) => {
+            let normal: f64 = (0..12).map(|_| random.random::<f64>()).sum::<f64>() - 6.0;
+            Duration::from_secs_f64(*ms as f64 / 2000.0 * (1.2 * normal - 0.72).exp())
+        }
         Some(Harm::Takes(ms)) => Duration::from_millis(*ms),
         Some(Harm::Silent | Harm::Narrows | Harm::LosesLargePackets) | None => Duration::ZERO,
     })

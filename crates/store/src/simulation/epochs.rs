@@ -5,6 +5,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use leaseflow_protocol::store::{
     Claimed, RecordRequest, Reply, Request, Shard, Store, Unavailable,
 };
@@ -12,7 +13,8 @@ use leaseflow_protocol::{Key, Tenure};
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
-use super::scripts::{SHAPE, leads_all};
+use super::scripts::{SHAPE, call, leads_all};
+use super::soft_claims::add_crowd;
 use super::world::World;
 use crate::net::{Notice, Purpose};
 use crate::shape::Shape;
@@ -94,6 +96,38 @@ fn a_leader_announces_its_epoch_again_once_it_grants() {
     assert_eq!(announcements.get(), 1);
     world.heal();
     world.run_until("announced the end of its grace period", |_| announcements.get() == 2);
+}
+
+#[test]
+fn claims_that_wait_out_a_grace_period_are_retried_seldom_and_all_granted_as_it_ends() {
+    const CLAIMS: u64 = 20;
+    let (mut world, granted) = (in_grace(), Rc::new(Cell::new(0)));
+    add_crowd(&mut world, 3);
+    let (count, router) = (granted.clone(), Rc::new(RefCell::new(None)));
+    let slot = router.clone();
+    world.add_client(async move |client| {
+        // Until it has heard that the store is crowded.
+        sleep(Duration::from_secs(1)).await;
+        client.call(claim(RIVAL, "registering")).await.ok();
+        slot.replace(Some(client.router.clone()));
+        let claim = async |number: u64| {
+            let holder = holder_in(client.call(claim(RIVAL, &number.to_string())).await);
+            count.set(count.get() + u64::from(holder == Some(RIVAL)));
+        };
+        join_all((0..CLAIMS).map(claim)).await;
+    });
+    world.run_until("began to claim", |_| router.borrow().is_some());
+    let calls = || router.borrow().as_ref().unwrap().calls_on_links();
+    world.run_for(100);
+    let before = calls();
+    world.run_for(500);
+    assert!((1..=5).contains(&(calls() - before)), "{} calls", calls() - before);
+    // Just after a retry, so that the next is far off.
+    let before = calls();
+    world.run_until("retried", |_| calls() > before);
+    call(&mut world, &[0, 1, 2], Request::Records(Shard(0), RecordRequest::Retire(FIRST))).unwrap();
+    world.run_for(50);
+    assert_eq!(granted.get(), CLAIMS);
 }
 
 #[test]

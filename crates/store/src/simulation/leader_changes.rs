@@ -8,13 +8,15 @@ use itertools::Itertools;
 use leaseflow_protocol::store::{
     Claimed, JournalRequest, RecordRequest, Reply, Request, Sequence, Shard, Store,
 };
+use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{Key, Tenure};
 use tokio::time::sleep;
 
 use super::bad_links::{self, Harm};
 use super::runtime::BLOCKING_MS_MAX;
-use super::scripts::{append, call, settled};
-use super::world::{CLIENT_DIALS, CLIENT_DIALS_HANG, World, incompressible};
+use super::scripts::{SHAPE, append, call, leads_all, settled};
+use super::world::{CLIENT_DIALS, CLIENT_DIALS_HANG, HANDSHAKE, World, incompressible};
+use super::zones::in_zones;
 use crate::client::Client;
 use crate::net::{Purpose, Service};
 use crate::rollback::startup::Report;
@@ -84,6 +86,22 @@ fn after_a_record_leaders_death_a_client_dials_only_the_winner() {
     await_more(&mut world, &granted);
     let loser = 3 - world.status(1).unwrap().groups[2].leader.unwrap();
     assert!(!CLIENT_DIALS.take().contains(&format!("store-{loser}")));
+}
+
+#[test]
+fn a_vote_needs_no_dial_of_its_own_once_no_voter_can_be_of_the_last_release() {
+    let [old_ms, new_ms] = [ClusterVersion::OLDEST_SERVED, ClusterVersion::NEWEST].map(|version| {
+        let mut world = in_zones(SHAPE, version);
+        world.run_until("settled", |world| leads_all(world, 0));
+        HANDSHAKE.set(Duration::from_millis(80));
+        world.end_process(0);
+        let began = world.sim.elapsed();
+        world.run_until("elected", |world| {
+            world.statuses().filter(|it| it.index > 0).any(|it| it.groups[1].leader > Some(0))
+        });
+        (world.sim.elapsed() - began).as_millis()
+    });
+    assert!(new_ms + 50 <= old_ms, "{new_ms} ms against {old_ms}");
 }
 
 #[test]

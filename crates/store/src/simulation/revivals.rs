@@ -210,6 +210,8 @@ fn nodes_that_went_on_by_themselves_with_their_markers_make_workers_start_afresh
     let before = incarnation(world);
     (0..3).for_each(|node| world.start(node));
     world.run_for(3000);
+    // They have committed entries that the newcomers lack, and may find that before all have restarted.
+    world.nodes[..3].iter().for_each(|node| node.may_stop_a_replica.set(true));
     (3..6).for_each(|node| world.start(node));
     world.run_until("drew an incarnation", |world| incarnation(world) != before);
     world.run_until("restarted", |world| world.nodes.iter().all(|it| !it.may_restart.get()));

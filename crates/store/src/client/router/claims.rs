@@ -4,7 +4,7 @@
 //! caller sees it, and is resent from here when the group has a new leader. So to the caller a
 //! soft grant is as good as a durable one.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use leaseflow_machines::{Claim, SoftAnswer};
@@ -12,17 +12,14 @@ use leaseflow_protocol::store::{
     Claimed, PendingReply, RecordRequest, Reply, Request, Shard, Unavailable,
 };
 use leaseflow_protocol::{Key, Record};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{DETOURS_MAX, Router, misfit};
 use crate::client::search::CALL_TIMEOUT;
 use crate::command::{ClaimOutcome, Command, Outcome};
 use crate::shape::Group;
 
-/// The pause before a claim is tried again doubles up to this. News of a leader ends it early.
-/// A crowd's grows faster and further, or its retries would bury the node that they are waiting for.
-const PAUSE_MAX: Duration = Duration::from_millis(16);
-const PAUSE_MIN: Duration = Duration::from_millis(1);
+const RELOGGING_PAUSE: Duration = Duration::from_millis(16);
 
 impl Router {
     /// Sends `claim` now, if the leader of `group` is known.
@@ -35,7 +32,7 @@ impl Router {
         let (router, mut may_use_gateway) = (self.clone(), true);
         let mut sent = self.send_claim(group, &claim, may_use_gateway);
         Box::pin(async move {
-            let (mut deadline, mut pause, mut news) = (None, PAUSE_MIN, None);
+            let (waiting, mut news) = (OnceLock::new(), None);
             let answers = loop {
                 let outcome = match sent {
                     Some(answered) => answered.await.unwrap_or(ClaimOutcome::NotNow),
@@ -56,23 +53,22 @@ impl Router {
                     // The fault may be the gateway's, or its link's.
                     ClaimOutcome::NotNow => may_use_gateway = false,
                 }
-                if *deadline.get_or_insert_with(|| Instant::now() + CALL_TIMEOUT) <= Instant::now()
-                {
-                    router.ask_descendants(group);
-                    return Err(Unavailable(format!("no leader of {group} granted in time")));
-                }
-                let detector = &router.directory.detector;
+                let (retries, deadline) = waiting
+                    .get_or_init(|| (router.links.retries(group), Instant::now() + CALL_TIMEOUT));
                 tokio::select! {
                     biased;
-                    () = news.unwrap_or_else(|| router.links.news.notified()) => {}
-                    () = detector.pause(pause) => {}
+                    () = sleep_until(*deadline) => {
+                        router.ask_descendants(group);
+                        return Err(Unavailable(format!("no leader of {group} granted in time")));
+                    }
+                    () = news.unwrap_or_else(|| retries.news()) => {}
+                    () = Box::pin(retries.await_turn(&router.directory.detector)) => {}
                 }
                 // From now, since news may overtake a refusal that comes by a gateway.
-                news = Some(router.links.news.notified());
+                news = Some(retries.news());
                 sent = router.send_claim(group, &claim, may_use_gateway);
-                let crowding = detector.call_interval_ms() as u32;
-                pause = (PAUSE_MAX * (1 + crowding)).min(pause * (2 + crowding));
             };
+            waiting.get().inspect(|(retries, _)| retries.handle_news());
             let mut claimed: Vec<_> = answers.into_iter().map(settled).collect();
             if claimed.contains(&None) {
                 router.claim_by_log((shard, group), claim, &mut claimed, detours).await?;
@@ -101,7 +97,7 @@ impl Router {
         if claimed.contains(&None) && detours < DETOURS_MAX {
             // Being sent to the log twice is a sign of a leader that has been deposed.
             if detours > 0 {
-                sleep(PAUSE_MAX).await;
+                sleep(RELOGGING_PAUSE).await;
             }
             let request = Request::Records(shard, rest_of(&claim, claimed));
             if let Reply::Claimed(granted) = self.send(request, detours + 1).await? {

@@ -9,6 +9,7 @@
 
 mod claims;
 mod links;
+mod retries;
 
 use std::collections::BTreeMap;
 use std::convert::identity;

@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use futures::{FutureExt, Stream, StreamExt, stream};
+use leaseflow_protocol::version::ClusterVersion;
 use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
@@ -159,7 +160,11 @@ impl RaftNetworkV2<Types> for Peer {
         _: RPCOption,
     ) -> Outcome<VoteResponse<Types>> {
         let voting = async {
-            let connection = self.dial(Service::Vote).await?;
+            self.peers.fork.check()?;
+            let connection = match self.peers.ballots.take_connection(self.target, request.vote) {
+                Some(connection) => connection,
+                None => self.dial(Service::Vote).await?,
+            };
             let metrics = self.peers.metrics.get().ok_or(io::ErrorKind::NotConnected)?;
             let membership = Membership::of(&metrics.borrow_watched().membership_config);
             self.peers.ballots.request((self.target, connection), &request, membership).await
@@ -173,7 +178,16 @@ impl RaftNetworkV2<Types> for Peer {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Outcome<VoteResponse<Types>> {
-        let voting = async { vote::ask(&mut self.dial(Service::PreVote).await?, &request).await };
+        let voting = async {
+            let mut connection = self.dial(Service::PreVote).await?;
+            let response = vote::ask(&mut connection, &request).await?;
+            if response.vote_granted
+                && self.peers.directory.placement().version() >= ClusterVersion::ONE_DIAL_ELECTIONS
+            {
+                self.peers.ballots.keep_connection(self.target, request.vote, connection);
+            }
+            Ok(response)
+        };
         let (voting, slack) =
             (within(self.patience(DISK_TIMEOUT), voting), self.patience(Duration::ZERO));
         let canvassed = self.peers.ballots.canvass(self.target, request.vote, slack, voting).await;

@@ -5,6 +5,8 @@
 //! both votes would then elect a second leader. So a candidate that has enough
 //! votes asks for each again on the same connection, which a voter that has
 //! restarted cannot answer. Whoever restarts after that is told of the election.
+//!
+//! A dial takes three round trips and a vote one, so a vote is asked for on its pre-vote's connection.
 
 use std::collections::BTreeMap;
 use std::f64::consts::GOLDEN_RATIO;
@@ -14,7 +16,7 @@ use std::time::Duration;
 
 use openraft::raft::{VoteRequest, VoteResponse};
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken as Latch;
 
 use super::validator::check_term;
@@ -23,11 +25,16 @@ use crate::membership::{Membership, Nodes};
 use crate::net::Connection;
 use crate::shape::NodeIndex;
 
+/// How long a pre-vote's connection waits to be used. An older one may have died unnoticed.
+const CONNECTION_LIFE: Duration = Duration::from_millis(500);
+
 /// One replica's latest election.
 #[derive(Default)]
 pub(crate) struct Ballots {
     latest: Mutex<Option<Arc<Ballot>>>,
     canvasses: Mutex<BTreeMap<NodeIndex, Canvass>>,
+    /// To the voters that have granted a pre-vote, with its term.
+    connections: Arc<Mutex<BTreeMap<(NodeIndex, u64), Connection>>>,
 }
 
 /// The last time that one voter was asked for a pre-vote.
@@ -49,6 +56,19 @@ struct Ballot {
 }
 
 impl Ballots {
+    pub(super) fn keep_connection(&self, voter: NodeIndex, vote: Vote, connection: Connection) {
+        let (connections, key) = (self.connections.clone(), (voter, vote.leader_id.term));
+        connections.lock().insert(key, connection);
+        tokio::spawn(async move {
+            sleep(CONNECTION_LIFE).await;
+            connections.lock().remove(&key);
+        });
+    }
+
+    pub(super) fn take_connection(&self, voter: NodeIndex, vote: Vote) -> Option<Connection> {
+        self.connections.lock().remove(&(voter, vote.leader_id.term))
+    }
+
     /// Asks for a pre-vote, unless `voter` was asked within `slack`, which an election needs.
     /// Then its grant is repeated, since Raft counts only those that come in one round.
     pub(super) async fn canvass(

@@ -5,11 +5,13 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::sync::OnceLock;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 use std::{io, mem};
 
 use futures::future::join_all;
-use leaseflow_machines::{Directive, GrantLimits, LeaderEpoch};
+use leaseflow_machines::{Directive, GrantLimits, LeaderEpoch, Records};
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::store::{MetaRequest, RecordRequest, Reply, Request, Store};
 use leaseflow_protocol::version::ClusterVersion;
@@ -79,18 +81,25 @@ impl Replica {
 
     /// Announces the epoch again as its grace period ends, which has clients retry their claims.
     async fn announce_grants(&self, epoch: LeaderEpoch) {
-        let is_in_grace =
-            || self.machine.with_grants(|_, records| records.awaited().is_empty()) == Some(false);
-        if !is_in_grace() {
-            return;
-        }
-        let began = Instant::now();
-        while is_in_grace() {
+        let resent_so_far = || {
+            let count = |_: &mut _, records: &Records| {
+                (!records.awaited().is_empty()).then(|| records.registered().len())
+            };
+            self.machine.with_grants(count).flatten()
+        };
+        let Some(mut resent) = resent_so_far() else { return };
+        self.is_in_grace.store(true, Ordering::Relaxed);
+        let _ending = scopeguard::guard((), |()| self.is_in_grace.store(false, Ordering::Relaxed));
+        let (began, mut last_resend_ms) = (Instant::now(), 0);
+        while let Some(count) = resent_so_far() {
+            if mem::replace(&mut resent, count) < count {
+                last_resend_ms = began.elapsed().as_millis();
+            }
             sleep(GRACE_POLL_INTERVAL).await;
         }
         self.context.epochs.set(self.group, Some(epoch));
         let (group, within_ms) = (self.group, began.elapsed().as_millis());
-        tracing::info!(%group, within_ms, "every worker has resent or been recovered");
+        tracing::info!(%group, within_ms, last_resend_ms, "every worker has resent or been recovered");
     }
 
     async fn keep_up(&self, raft: &Raft) -> Infallible {
@@ -157,7 +166,18 @@ impl Replica {
                 (records.registered().len(), awaited)
             })
         };
-        let (mut client, mut stragglers_since, mut count) = (None, Instant::now(), 0);
+        let (client, mut stragglers_since, mut count) = (OnceLock::new(), Instant::now(), 0);
+        let call = |request| {
+            let client = client.get_or_init(|| Client::over(self.context.directory.copy()));
+            client.call(Request::Meta(request))
+        };
+        let report_zones = || {
+            join_all(self.silent_zones().into_iter().map(MetaRequest::ReportSilentZone).map(call))
+        };
+        // No resend will come from there, so that report waits for none.
+        if awaited().is_some_and(|(_, all)| !all.is_empty()) {
+            drop(report_zones());
+        }
         loop {
             sleep(REPORT_INTERVAL).await;
             let Some((resent, tenures)) = awaited().filter(|(_, all)| !all.is_empty()) else {
@@ -169,11 +189,8 @@ impl Replica {
                 stragglers_since = Instant::now();
             }
             let waited_ms = stragglers_since.elapsed().as_millis() as u64;
-            let client = client.get_or_insert_with(|| Client::over(self.context.directory.copy()));
-            let call = |request| client.call(Request::Meta(request));
-            let reports = self.silent_zones().into_iter().map(MetaRequest::ReportSilentZone);
             let reply = call(MetaRequest::Await { tenures, waited_ms });
-            let (reply, _) = futures::join!(reply, join_all(reports.map(call)));
+            let (reply, _) = futures::join!(reply, report_zones());
             let (Ok(Reply::Retired(retired)), Group::Records(shard)) =
                 (reply, self.context.identity.shape.root_of(self.group))
             else {

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 use super::Replica;
 use crate::consensus::{Types, Vote, epoch_of};
 use crate::health::detector::Crossings;
-use crate::net::{Connection, Service};
+use crate::net::{Connection, PATIENCE_MAX, Service, within};
 use crate::raft::Raft;
 use crate::raft::peer::append;
 use crate::raft::peer::validator::Validator;
@@ -141,11 +141,7 @@ impl Replica {
                     append::serve(caller, raft, self.validator(raft), self.crossings()).await;
                 served.and(self.replace_leader_if_gone(raft).await)
             }
-            (Service::Vote, Some(raft)) => loop {
-                let voting = raft.vote(self.hear_candidate(&mut caller).await?);
-                let response = caller.while_open(voting.map_err(io::Error::other)).await?;
-                caller.send(&response).await?;
-            },
+            (Service::Vote, Some(raft)) => self.serve_votes(caller, raft).await,
             (Service::PreVote, Some(raft)) => {
                 let request = self.hear_candidate(&mut caller).await?;
                 let candidate = request.vote.leader_id.node_id;
@@ -162,10 +158,20 @@ impl Replica {
                 if response.vote_granted {
                     self.peers.check_candidate(position).await?;
                 }
-                caller.send(&response).await
+                caller.send(&response).await?;
+                // The candidate may go on to ask for the vote itself.
+                within(PATIENCE_MAX, self.serve_votes(caller, raft)).await
             }
             (Service::Snapshot, Some(raft)) => self.receive_snapshot(caller, raft).await,
             (Service::TransferLeader, Some(raft)) => self.serve_transfer(caller, raft).await,
+        }
+    }
+
+    async fn serve_votes(&self, mut caller: Connection, raft: &Raft) -> io::Result<()> {
+        loop {
+            let voting = raft.vote(self.hear_candidate(&mut caller).await?);
+            let response = caller.while_open(voting.map_err(io::Error::other)).await?;
+            caller.send(&response).await?;
         }
     }
 

@@ -63,6 +63,8 @@ pub(crate) struct Replica {
     table_bytes: AtomicU64,
     log_share_bytes: AtomicU64,
     upkeep_wanted: Notify,
+    /// Whether it leads, and awaits tenures.
+    is_in_grace: AtomicBool,
     /// Told again and again, for as long as the placement map has the group elsewhere.
     moved_away: Notify,
     /// Holds when one was last given up for want of room.
@@ -143,6 +145,7 @@ impl Replica {
             keeps_up: false.into(),
             table_bytes: 0.into(),
             upkeep_wanted: Notify::new(),
+            is_in_grace: false.into(),
             moved_away: Notify::new(),
             receiving_snapshot: tokio::sync::Mutex::default(),
             failover: Failover::default(),

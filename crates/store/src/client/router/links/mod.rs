@@ -21,6 +21,7 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::retries::Retries;
 use crate::codec::MESSAGE_BYTES_MAX;
 use crate::command::ClaimOutcome;
 use crate::net::ClaimCall;
@@ -40,14 +41,13 @@ enum Hop {
 #[derive(Default)]
 pub(super) struct Links {
     state: Mutex<State>,
-    /// Told when a group has a new leader, a grace period has ended, or a link has come up.
-    pub news: Notify,
 }
 
 #[derive(Default)]
 struct State {
     links: BTreeMap<NodeIndex, Link>,
     groups: BTreeMap<Group, Known>,
+    retries: BTreeMap<Group, Arc<Retries>>,
     /// In a client. It is chosen again now and then, since an earlier node may have become fit.
     gateway: Option<NodeIndex>,
     /// In a gateway: when its links would next write, if they did once in each call interval. They
@@ -117,6 +117,10 @@ impl Link {
 }
 
 impl Links {
+    pub(super) fn retries(&self, group: Group) -> Arc<Retries> {
+        self.state.lock().retries.entry(group).or_default().clone()
+    }
+
     /// `None` once there is nothing left, which also ends the resend.
     pub(super) fn poll_resend(&self, group: Group, bytes_max: usize) -> Option<Resend> {
         let mut state = self.state.lock();

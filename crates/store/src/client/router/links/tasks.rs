@@ -111,6 +111,12 @@ impl Router {
         std::mem::take(&mut self.links.state.lock().answered_in)
     }
 
+    /// Claims and pings.
+    #[cfg(test)]
+    pub(crate) fn calls_on_links(&self) -> u64 {
+        self.links.state.lock().links.values().map(|link| link.calls).sum()
+    }
+
     fn hear_epoch(self: &Arc<Self>, group: Group, known: &mut Known, epoch: LeaderEpoch) {
         if known.keeper.handle_epoch(epoch) && !std::mem::replace(&mut known.is_resending, true) {
             self.runtime.spawn(resend(Arc::downgrade(self), group));
@@ -156,7 +162,6 @@ impl Router {
             Notice::Epochs(epochs) => {
                 link.is_up = true;
                 epochs.into_iter().for_each(|led| self.hear_leader(&mut state, node, led));
-                self.links.news.notify_waiters();
             }
             Notice::PlacementMap(placement) => {
                 self.directory.learn(*placement);
@@ -173,6 +178,7 @@ impl Router {
         led: (Group, LeaderEpoch),
     ) {
         let (group, epoch) = led;
+        state.retries.get(&group).inspect(|retries| retries.handle_news());
         let known = state.groups.entry(group).or_default();
         if known.leader >= Some((epoch, node)) {
             return;
