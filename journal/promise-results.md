@@ -4,6 +4,7 @@ The verdicts on [the list of promises](../docs/promise-list.md), from [`tools/pr
 Every node was its own process, on one machine, at `638abec9`. The load average was 25 to 200 on 32 cores, and two or three parts ran at once.
 
 **Of 60 parts, 59 held, and `faults:clocks` failed by a fault of its checker.** `bench`, `tests` and the two probes of old formats were not run, so most rows below are `not checked`: they name only the project's own tests, which `make test` runs.
+At `12e09c44` the 34 probes, `faults:five-replicas`, `faults:many-workers` and `faults:more-nodes` were run again, and held.
 The whole run before this one was at `0c3efaf`, and this page's history has it.
 
 ## The failure of `faults:clocks`
