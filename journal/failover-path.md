@@ -25,6 +25,10 @@ Two kinds of work made each of those trips slower.
 - **A second worker stepped in for every recovery** after 300 ms, and a third after 900. The interval now grows by 5 ms for each other tenure that is left. We first tried 15 ms. But on borrowed machines one in
   thirty is nearly always starved, so some recoverers are, and every new leader would wait for those.
 
+**One follower was first in line for both of a dead node's record groups.** The line turned with a group's place among all groups, and those two are as far apart as there are nodes. So with an even number it never turned.
+In one killed zone on many machines, without any change here, the six groups whose node had won only one granted after 1.8 to 2.0 s. The eight whose node had won two took 2.2 to 5.9 s, and three of those four nodes, which we looked at, were short of CPU.
+The line now turns among the groups that have the same voters. The longer log still wins, and a silent leader's groups still go at random. That was not timed.
+
 ## Figures
 
 Simulated ms until the last new leader granted. Each is the mean of four runs, half of which lose the meta leader too. They are from the script's first form, with 9 nodes, 36 workers and the 15 ms.
@@ -38,6 +42,9 @@ Simulated ms until the last new leader granted. Each is the mean of four runs, h
 
 At 40 ms, the other changes show in their own steps, as the median group or tenure had them. An election took 80 to 140 ms less. A silent zone expired 270 ms sooner after it. From a seal's call to the last page took 70 to 400 ms less than with the window alone.
 The script cannot show the two kinds of work, and the wait for company was not timed alone.
+
+**Real processes showed nothing either way.** We ran `bench lost-zone-killed killed-leader --crowd --archive --answers-only --seconds 15` twice with these changes and twice without, and the host withheld much of the CPU.
+With them it withheld 9.5 and 3.4 cores, and both runs collapsed. Without them it withheld 5.3, and that run collapsed, and 1.5, when waits were normal 4.3 s after the zone's loss. No answer was wrong, and no live worker was fenced.
 
 ## What is left
 

@@ -20,7 +20,7 @@ use super::zones::in_zones;
 use crate::client::Client;
 use crate::net::{Purpose, Service};
 use crate::rollback::startup::Report;
-use crate::shape::Group;
+use crate::shape::{Group, Shape};
 
 pub(super) fn claim(number: u64) -> Request {
     let keys = vec![Key::user(&number.to_string())];
@@ -102,6 +102,22 @@ fn a_vote_needs_no_dial_of_its_own_once_no_voter_can_be_of_the_last_release() {
         (world.sim.elapsed() - began).as_millis()
     });
     assert!(new_ms + 50 <= old_ms, "{new_ms} ms against {old_ms}");
+}
+
+/// With an even number of nodes, a node's two record groups are an even number apart.
+#[test]
+fn the_record_groups_of_a_node_that_dies_go_to_different_followers() {
+    let mut world = World::new(0, Shape::for_nodes(6), 1 << 20);
+    let leaders = |world: &World| {
+        let groups = world.status(2).into_iter().flat_map(|status| status.groups);
+        let own = groups.filter(|it| ["records-1", "records-7"].contains(&&*it.name));
+        Vec::from_iter(own.filter_map(|group| group.leader).sorted())
+    };
+    world.run_until("settled", |world| world.is_ready() && leaders(world) == [1, 1]);
+    world.run_for(500);
+    world.end_process(1);
+    world.run_for(1000);
+    assert_eq!(leaders(&world), [2, 3]);
 }
 
 #[test]

@@ -14,7 +14,7 @@ use crate::net::{Connection, Purpose, Service};
 use crate::raft::replica::Replica;
 use crate::raft::{Raft, leader_in_touch};
 use crate::rollback::startup::{NOBODY, Startup};
-use crate::shape::NodeIndex;
+use crate::shape::{Group, NodeIndex};
 
 /// A dying process may close its connections before its port, and hang up on a first dial.
 const DIALS_MAX: usize = 3;
@@ -151,7 +151,9 @@ impl Replica {
     }
 
     fn may_succeed(&self, vote: Vote) -> bool {
-        let is_in_line = self.place_in_line(vote.leader_id.node_id).is_some();
+        let me = self.context.identity.index;
+        let is_in_line = me != vote.leader_id.node_id
+            && self.context.directory.membership(self.group).voters.contains(&me);
         vote.committed && is_in_line && self.startup() == Startup::Voting
     }
 
@@ -167,12 +169,15 @@ impl Replica {
         Ok(())
     }
 
-    /// Among the other voters. The line turns with each group, to share them out.
+    /// Among the other voters. The line turns with each group of the same voters, to share those out.
     fn place_in_line(&self, leader: NodeIndex) -> Option<u32> {
         let directory = &self.context.directory;
-        let successors = &directory.membership(self.group).voters - &[leader].into();
+        let voters = directory.membership(self.group).voters;
+        let successors = &voters - &[leader].into();
         let rank = successors.iter().position(|node| *node == self.context.identity.index)?;
-        let turns = directory.groups().iter().position(|group| *group == self.group)?;
+        let is_alike = |group: &Group| directory.membership(*group).voters == voters;
+        let turns =
+            directory.groups().into_iter().filter(is_alike).position(|it| it == self.group)?;
         Some(((rank + turns) % successors.len()) as u32)
     }
 
