@@ -106,6 +106,8 @@ impl ClusterVersion {
     pub const STREAMS: Self = Self(26);
     /// A candidate asks for a vote on the connection of its pre-vote.
     pub const ONE_DIAL_ELECTIONS: Self = Self(26);
+    /// Two workers send their messages on one connection, whichever of them opened it.
+    pub const SHARED_LINKS: Self = Self(26);
     /// The last release's. A worker serves no earlier one: it raises such a cluster to this first.
     pub const OLDEST_SERVED: Self = Self(25);
     /// The last of these.

@@ -26,6 +26,7 @@ use crate::clients::refusals::Refusals;
 use crate::clients::responder::{ReplyTo, Responder};
 use crate::config::Config;
 use crate::inbox::{Deployment, Input, Report, Standing};
+use crate::peers::Peers;
 use crate::sockets::outbox::Room;
 use crate::standby::looking::Looks;
 use crate::stats::metrics::Metrics;
@@ -49,6 +50,7 @@ pub(crate) struct Shell {
     pub(crate) sandboxes: Arc<Sandboxes>,
     pub(crate) memory: MemoryBudget,
     pub(crate) limits: ConcurrencyLimits,
+    pub(crate) peers: Peers,
     /// What the engine's admission control has room for, as of its last turn.
     pub(crate) quotas: Mutex<Quotas>,
     pub(crate) large_requests: LargeRequests,

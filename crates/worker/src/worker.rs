@@ -232,6 +232,7 @@ fn start_shell(
         tasks,
         memory: MemoryBudget::new(),
         limits: ConcurrencyLimits::new(),
+        peers: Default::default(),
         quotas: Default::default(),
         refusals: Default::default(),
         large_requests: Default::default(),
@@ -314,8 +315,9 @@ mod tests {
         let worker = Worker::start(Config::new("a", "1", anywhere, anywhere), store).await.unwrap();
         let mute = TcpListener::bind(anywhere).await.unwrap();
         let (address, verdict) = (mute.local_addr().unwrap().to_string(), Notify::new());
+        let terms = peers::Terms { reply_bytes_max: 0, is_shared: true, is_doubted: true };
         tokio::select! {
-            _ = peers::dial(&worker.shell, &address, 0, || verdict.notify_one()) => panic!("it ended"),
+            _ = peers::dial(&worker.shell, &address, terms, || verdict.notify_one()) => panic!("it ended"),
             verdict = timeout(Duration::from_secs(60), verdict.notified()) => verdict.unwrap(),
         }
         for is_narrow in [false, true] {

@@ -18,7 +18,6 @@ use leaseflow_protocol::store::{MetaRequest, PendingReply, Reply, Request};
 use tokio::sync::mpsc;
 
 use crate::inbox::Input;
-use crate::peers::Peers;
 use crate::shell::Shell;
 
 /// What one poll of the engine gave out. The engine bounds its calls in flight, and so these.
@@ -43,7 +42,6 @@ impl Outgoing {
 
 /// Runs until the driver has stopped.
 pub(crate) async fn carry(shell: Arc<Shell>, mut outgoing: mpsc::UnboundedReceiver<Outgoing>) {
-    let (mut peers, mut view) = (Peers::new(shell.clone()), Arc::<View>::default());
     let mut replies = FuturesUnordered::new();
     loop {
         let next = tokio::select! {
@@ -55,15 +53,14 @@ pub(crate) async fn carry(shell: Arc<Shell>, mut outgoing: mpsc::UnboundedReceiv
             }
             next = outgoing.recv() => next,
         };
-        let Some(Outgoing { calls, envelopes, view: changed, spent }) = next else { return };
+        let Some(Outgoing { calls, envelopes, view, spent }) = next else { return };
         for (call, request) in calls {
             replies.push(call_store(&shell, request).map(|reply| (call, reply)));
         }
-        if let Some(changed) = changed {
-            view = changed;
-            peers.forget_retired(&view);
+        if let Some(view) = view {
+            shell.peers.handle_view(view);
         }
-        envelopes.into_iter().for_each(|envelope| peers.send(envelope, &view));
+        envelopes.into_iter().for_each(|envelope| shell.peers.send(&shell, envelope));
         Submission::prefetch_all(spent.iter().map(Arc::as_ref));
     }
 }

@@ -9,13 +9,14 @@ use leaseflow_protocol::version::ClusterVersion;
 use serde::{Deserialize, Serialize};
 
 pub(super) const FRAME_BYTES_MAX: usize = 256 << 20;
-pub(super) const PROBE_INTERVAL: Duration = Duration::from_secs(1);
-/// A sender hangs up after one or two of these with nothing to say.
+/// On a connection that is not shared, a sender hangs up after one or two of these with nothing to say.
 pub(super) const IDLE_MIN: Duration = Duration::from_secs(45);
-/// How long the other side has to take a connection, or to echo a probe.
+/// A connection that is silent for this long is closed, unless it is shared with a tenure that lasts.
+pub(super) const SILENCE_MAX: Duration = Duration::from_secs(120);
+/// How long the other side has to take a connection, or to say something before it is probed.
 pub(super) const PATIENCE: Duration = Duration::from_secs(2);
-/// Once its machine has taken a connection, a worker that is slow would be no faster for another.
-pub(super) const GREETING_PATIENCE: Duration = Duration::from_secs(10);
+/// For a greeting or an echo. A worker that is slow would be no faster on another connection.
+pub(super) const LATENESS_MAX: Duration = Duration::from_secs(10);
 
 /// The first frame. Its shape is the same in every version. The second is the sender's newest version.
 #[derive(Serialize, Deserialize)]
@@ -28,12 +29,11 @@ pub(super) struct Hello {
 /// The reply to a [`Hello`]: nothing, or why the sender is not welcome.
 pub(super) type Welcome = Result<(), String>;
 
-/// Every later frame from the sender.
+/// Every later frame from the sender, and from both ends of a shared connection.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Frame {
     Envelope(Envelope),
-    /// Asks for an [`Echo`]. TCP alone takes minutes to give up on a dead path,
-    /// and as long to notice that it has healed.
+    /// Asks for an echo.
     Probe,
     /// Asks for the worker's last sample of itself. Sent on a connection of its own.
     Survey,
@@ -43,8 +43,13 @@ pub(super) enum Frame {
     /// Asks for a cutoff, or whether all before this one is durable. Also on a connection of its
     /// own, from [`ClusterVersion::CUTOFFS`] on.
     CutOff(Tenure, Option<Cutoff>),
+    /// Sent with the greeting, from [`ClusterVersion::SHARED_LINKS`] on. Both ends then send frames.
+    Share,
+    Echo,
+    /// A long message or a backlog is arriving.
+    Progress,
 }
 
-/// Also sent unasked, while a long message or a backlog is arriving.
+/// The echo of a connection that is not shared. Also sent unasked, while a long message or a backlog is arriving.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Echo;

@@ -1,10 +1,8 @@
 //! Connections that other workers open to this one.
 
-use std::convert::Infallible;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::StreamExt;
 use leaseflow_net::tls::{Port, Stream};
@@ -14,19 +12,13 @@ use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use super::frames::{Echo, FRAME_BYTES_MAX, Frame, GREETING_PATIENCE, Hello, PATIENCE, Welcome};
-use crate::inbox::Input;
+use super::frames::{Echo, FRAME_BYTES_MAX, Frame, Hello, LATENESS_MAX, SILENCE_MAX, Welcome};
+use super::link::{Inlet, Link, tuned};
 use crate::reads::catching_up::hurry_here;
 use crate::reads::cutting_off::cut_off_here;
 use crate::shell::Shell;
-use crate::sockets::listener::tuned;
 
 const CONNECTIONS_MAX: usize = 4096;
-/// Reads of one connection that the engine has not yet seen. Beyond them, the
-/// sender's outbox fills, and it is the sender that drops messages.
-const UNSEEN_READS_MAX: usize = 4;
-/// A sender that is still there hangs up sooner than this.
-const SILENCE_MAX: Duration = Duration::from_secs(120);
 
 pub(crate) async fn serve(shell: Arc<Shell>, listener: TcpListener) {
     let mut callers = pin!(shell.config.transport.clone().listen(Port::Peer, listener, tuned));
@@ -34,13 +26,14 @@ pub(crate) async fn serve(shell: Arc<Shell>, listener: TcpListener) {
     while let Some(stream) = callers.next().await {
         let (shell, places) = (shell.clone(), places.clone());
         shell.tasks.clone().spawn(async move {
-            let Err(error) = receive(&shell, stream, &places).await;
-            tracing::debug!("a connection from a peer ended: {error}");
+            if let Err(error) = receive(&shell, stream, &places).await {
+                tracing::debug!("a connection from a peer ended: {error}");
+            }
         });
     }
 }
 
-async fn receive(shell: &Shell, stream: Stream, places: &Semaphore) -> io::Result<Infallible> {
+async fn receive(shell: &Arc<Shell>, stream: Stream, places: &Semaphore) -> io::Result<()> {
     let (source, sink) = tokio::io::split(stream);
     let (mut reader, mut writer) = (Reader::new(source, FRAME_BYTES_MAX), Writer::new(sink));
     let greeting = async {
@@ -51,28 +44,32 @@ async fn receive(shell: &Shell, stream: Stream, places: &Semaphore) -> io::Resul
         };
         io::Result::Ok((hello, welcome))
     };
-    let (hello, welcome) = timeout(GREETING_PATIENCE, greeting).await??;
+    let (hello, welcome) = timeout(LATENESS_MAX, greeting).await??;
     // Only now, so that callers who say nothing keep no peer out.
     let _place = places.try_acquire().map_err(io::Error::other)?;
     writer.push(&welcome);
     writer.flush().await?;
     welcome.map_err(io::Error::other)?;
 
-    let unseen_reads = Arc::new(Semaphore::new(UNSEEN_READS_MAX));
+    let inlet = Inlet::new(shell, &hello.sender);
     loop {
         let mut next = timeout(SILENCE_MAX, reader.next_or_part()).await??;
         if next.is_none() {
-            // A probe or a pong may be far behind what is arriving.
             writer.push(&Echo);
-            let view = shell.standing.borrow().view.clone();
-            let senders = view.live().filter(|member| member.profile.name == hello.sender);
-            senders.for_each(|sender| shell.tell_engine(Input::PeerProgress(sender.tenure)));
+            inlet.report_progress();
         }
         let (mut envelopes, mut is_surveyed) = (Vec::new(), false);
         while let Some(frame) = next {
             match frame {
                 Frame::Envelope(envelope) => envelopes.push(envelope),
                 Frame::Probe => writer.push(&Echo),
+                Frame::Share => {
+                    let (link, halves) = (Arc::<Link>::default(), (reader, writer.into_sink()));
+                    let ended = link.carry(shell, &hello.sender, None, halves).await;
+                    shell.peers.handle_end(shell, link, ended);
+                    return Ok(());
+                }
+                Frame::Echo | Frame::Progress => {}
                 Frame::CutOff(tenure, made) => {
                     writer.push(&cut_off_here(shell, tenure, made).await)
                 }
@@ -86,11 +83,8 @@ async fn receive(shell: &Shell, stream: Stream, places: &Semaphore) -> io::Resul
         if is_surveyed {
             writer.push(&*shell.sample.borrow());
         }
-        if !envelopes.is_empty() {
-            let permit = unseen_reads.clone().acquire_owned().await.expect("it is never closed");
-            shell.tell_engine(Input::Envelopes(envelopes, permit));
-        }
-        timeout(PATIENCE, writer.flush()).await??;
+        inlet.deliver(envelopes).await;
+        timeout(LATENESS_MAX, writer.flush()).await??;
     }
 }
 

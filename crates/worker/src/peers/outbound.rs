@@ -1,43 +1,23 @@
-//! Connections that this worker opens, one for each tenure that it writes to.
-//!
-//! A link lives until its tenure is retired. When its connection breaks it
-//! dials again at once, because a refusal is the first news that a process has
-//! died, well before its lease runs out.
-//!
-//! Otherwise a link is silent, unless the engine misses an answer, and hangs up when it is no
-//! longer used. Hundreds of workers have tens of thousands of links, and if a congested
-//! network made them all probe and dial, it would stay congested after the load had gone.
+//! Dialling other workers, as seldom as will do.
 
-use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
-use foldhash::HashMap;
-use futures::FutureExt;
-use leaseflow_engine::Envelope;
+use futures::future::OptionFuture;
 use leaseflow_net::names;
-use leaseflow_net::tls::Stream;
 use leaseflow_net::wire::{Reader, Writer};
 use leaseflow_protocol::Tenure;
-use leaseflow_protocol::membership::View;
-use leaseflow_protocol::version::Versions;
+use leaseflow_protocol::version::{ClusterVersion, Versions};
 use socket2::SockRef;
-use tokio::io::{ReadHalf, WriteHalf};
 use tokio::net::{TcpSocket, TcpStream};
-use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
-use tokio_util::sync::{CancellationToken, DropGuard};
 
-use super::frames::{
-    Echo, Frame, GREETING_PATIENCE, Hello, IDLE_MIN, PATIENCE, PROBE_INTERVAL, Welcome,
-};
+use super::frames::{FRAME_BYTES_MAX, Frame, Hello, LATENESS_MAX, PATIENCE, Welcome};
+use super::link::{Halves, Link, tuned};
 use crate::inbox::Input;
 use crate::shell::Shell;
-use crate::sockets::outbox::Outbox;
 
-const REPLY_BYTES_MAX: usize = 4 << 10;
 const NARROW_SEGMENT_BYTES: u32 = 536;
 const REDIAL_PAUSE_FIRST: Duration = Duration::from_millis(5);
 const REDIAL_PAUSE_MAX: Duration = Duration::from_millis(250);
@@ -45,153 +25,70 @@ const REDIAL_PAUSE_MAX: Duration = Duration::from_millis(250);
 /// worker redials under 250 times a second, however many have died.
 const REFUSED_PAUSE_PER_WORKER: Duration = Duration::from_millis(4);
 
-/// The engine's way out to other workers.
-pub(crate) struct Peers {
-    shell: Arc<Shell>,
-    links: HashMap<Tenure, (Arc<Link>, DropGuard)>,
+/// How to make one dial.
+#[derive(Clone, Copy)]
+pub(crate) struct Terms {
+    pub reply_bytes_max: usize,
+    /// Whether the other worker may send its own messages on the connection.
+    pub is_shared: bool,
+    /// Whether the last dial or connection timed out.
+    pub is_doubted: bool,
 }
 
-impl Peers {
-    pub(crate) fn new(shell: Arc<Shell>) -> Self {
-        Self { shell, links: HashMap::default() }
-    }
-
-    pub(crate) fn send(&mut self, envelope: Envelope, view: &View) {
-        let (shell, tenure) = (&self.shell, envelope.to);
-        let Some(member) = view.member(tenure) else { return };
-        let (link, _) = self.links.entry(tenure).or_insert_with(|| {
-            let address = member.profile.peer_address.clone();
-            let link = Link::new(shell.clone(), tenure, address, view.members.len());
-            let (running, retired) = (link.clone().run(), CancellationToken::new());
-            shell.tasks.spawn(retired.clone().run_until_cancelled_owned(running).map(drop));
-            (link, retired.drop_guard())
-        });
-        link.used.notify_one();
-        if envelope.shows_doubt() {
-            link.doubted.notify_one();
-        }
-        if link.outbox.is_full() {
-            shell.metrics.peer_messages_dropped.inc();
-        } else {
-            shell.metrics.peer_bytes.inc_by(link.outbox.push(&Frame::Envelope(envelope)) as u64);
-        }
-    }
-
-    pub(crate) fn forget_retired(&mut self, view: &View) {
-        self.links.retain(|tenure, _| !view.is_retired(*tenure));
-    }
-}
-
-struct Link {
-    shell: Arc<Shell>,
+/// Dials until `link` has a connection, and says whether that is shared. `last` is how its last
+/// ended. Only after a break is a dial made with nothing to say.
+pub(super) async fn connect(
+    shell: &Shell,
+    link: &Link,
     tenure: Tenure,
-    address: String,
-    refused_pause: Duration,
-    outbox: Outbox,
-    /// Has a permit if the engine has sent anything since it was last awaited.
-    used: Notify,
-    /// The same for a sign that messages are not getting through.
-    doubted: Notify,
-}
-
-impl Link {
-    fn new(shell: Arc<Shell>, tenure: Tenure, address: String, workers: usize) -> Arc<Self> {
-        let (outbox, used, doubted) = Default::default();
-        let refused_pause = REFUSED_PAUSE_PER_WORKER * workers as u32;
-        Arc::new(Self { shell, tenure, address, refused_pause, outbox, used, doubted })
+    address: &str,
+    workers: usize,
+    last: io::Result<()>,
+) -> (Halves, bool) {
+    if last.is_ok() {
+        link.used.notified().await;
     }
-
-    async fn run(self: Arc<Self>) -> Infallible {
-        let Self { shell, tenure, address, .. } = &*self;
-        let (mut pause, mut redial_permit) = (REDIAL_PAUSE_FIRST, None);
-        loop {
-            let if_unreachable = || shell.tell_engine(Input::PeerUnreachable(*tenure));
-            let dialing = dial(shell, address, REPLY_BYTES_MAX, if_unreachable);
-            let dialed = timeout(GREETING_PATIENCE, dialing).await;
-            drop(redial_permit.take());
-            let error = match dialed.unwrap_or_else(|elapsed| Err(elapsed.into())) {
-                Ok(dialed) => {
-                    pause = REDIAL_PAUSE_FIRST;
-                    let Err(error) = self.carry(dialed).await else {
-                        self.used.notified().await;
-                        continue;
-                    };
-                    tracing::info!("lost the connection to {tenure} at {address}: {error}");
-                    if error.kind() != io::ErrorKind::TimedOut {
-                        continue;
-                    }
-                    error
-                }
-                Err(error) => error,
-            };
+    let has_timed_out = |error: &io::Error| error.kind() == io::ErrorKind::TimedOut;
+    let (mut failure, mut pause) = (last.err().filter(has_timed_out), REDIAL_PAUSE_FIRST);
+    loop {
+        if let Some(error) = &failure {
             if pause == REDIAL_PAUSE_FIRST {
                 tracing::warn!("cannot reach {tenure} at {address}: {error}");
             }
             if error.kind() == io::ErrorKind::ConnectionRefused {
-                shell.tell_engine(Input::PeerGone(*tenure));
-                pause = pause.max(self.refused_pause);
+                shell.tell_engine(Input::PeerGone(tenure));
+                pause = pause.max(REFUSED_PAUSE_PER_WORKER * workers as u32);
             }
             // By the time that the peer is back, these would only be in the way.
-            self.outbox.clear();
+            link.outbox.clear();
             sleep(pause).await;
-            self.used.notified().await;
-            if error.kind() == io::ErrorKind::TimedOut {
-                redial_permit = shell.limits.redials.acquire().await.ok();
-            }
+            link.used.notified().await;
             pause = REDIAL_PAUSE_MAX.min(pause * 2);
         }
-    }
-
-    /// Until the connection fails, or has gone unused for a long while.
-    async fn carry(&self, (reader, sink): Dialed) -> io::Result<()> {
-        tokio::select! {
-            Err(error) = self.outbox.write_to(sink) => Err(error),
-            Err(error) = self.probe(reader) => Err(error),
-            () = self.fall_idle() => Ok(()),
-        }
-    }
-
-    async fn fall_idle(&self) {
-        loop {
-            sleep(IDLE_MIN).await;
-            if self.used.notified().now_or_never().is_none() {
-                return;
-            }
-        }
-    }
-
-    async fn probe(&self, mut reader: Reader<ReadHalf<Stream>>) -> io::Result<Infallible> {
-        loop {
-            // Nothing is due yet, but reading is how a closed connection shows.
-            let is_due = async {
-                self.doubted.notified().await;
-                sleep(PROBE_INTERVAL).await;
-            };
-            tokio::select! {
-                early = reader.next::<Echo>() => {
-                    early?;
-                    self.shell.tell_engine(Input::PeerProgress(self.tenure));
-                }
-                () = is_due => {
-                    self.outbox.push(&Frame::Probe);
-                    timeout(PATIENCE, reader.next::<Echo>()).await??;
-                }
-            }
+        let is_doubted = failure.as_ref().is_some_and(has_timed_out);
+        let _permit = OptionFuture::from(is_doubted.then(|| shell.limits.redials.acquire())).await;
+        let is_shared = shell.peers.view().version >= ClusterVersion::SHARED_LINKS;
+        let terms = Terms { reply_bytes_max: FRAME_BYTES_MAX, is_shared, is_doubted };
+        let if_unreachable = || shell.tell_engine(Input::PeerUnreachable(tenure));
+        let dialed = timeout(LATENESS_MAX, dial(shell, address, terms, if_unreachable)).await;
+        match dialed.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+            Ok(dialed) => return (dialed, is_shared),
+            Err(error) => failure = Some(error),
         }
     }
 }
 
-/// A connection on which this worker has been welcomed.
-pub(super) type Dialed = (Reader<ReadHalf<Stream>>, WriteHalf<Stream>);
-
+/// Gives a connection on which this worker has been welcomed.
+///
 /// A greeting that fails does not make the peer unreachable, since it may take large packets.
-/// So one that is slow is made again in small ones, only to find out.
+/// So a doubted one that is slow is made again in small ones, only to find out. A first is not, or
+/// a peer that is late would have twice the handshakes.
 pub(crate) async fn dial(
     shell: &Shell,
     address: &str,
-    reply_bytes_max: usize,
+    terms: Terms,
     if_unreachable: impl Fn(),
-) -> io::Result<Dialed> {
+) -> io::Result<Halves> {
     let _permit = shell.limits.dials.acquire().await;
     let connected = timeout(PATIENCE, names::dial(address)).await;
     let stream = connected.unwrap_or_else(|elapsed| Err(elapsed.into())).inspect_err(|error| {
@@ -203,15 +100,16 @@ pub(crate) async fn dial(
     let peer = stream.peer_addr()?;
     let doubting = async {
         sleep(PATIENCE).await;
-        let greeting = async { greet(shell, dial_narrowly(peer).await?, reply_bytes_max).await };
+        let terms = Terms { is_shared: false, ..terms };
+        let greeting = async { greet(shell, dial_narrowly(peer).await?, terms).await };
         if timeout(PATIENCE, greeting).await.is_err() {
             if_unreachable();
         }
         std::future::pending().await
     };
     tokio::select! {
-        greeted = greet(shell, stream, reply_bytes_max) => greeted,
-        never = doubting => never,
+        greeted = greet(shell, stream, terms) => greeted,
+        never = doubting, if terms.is_doubted => never,
     }
 }
 
@@ -222,21 +120,27 @@ async fn dial_narrowly(peer: SocketAddr) -> io::Result<TcpStream> {
     socket.connect(peer).await
 }
 
-async fn greet(shell: &Shell, stream: TcpStream, reply_bytes_max: usize) -> io::Result<Dialed> {
-    stream.set_nodelay(true)?;
-    let (source, mut sink) = tokio::io::split(shell.config.transport.connect(stream).await?);
+async fn greet(shell: &Shell, stream: TcpStream, terms: Terms) -> io::Result<Halves> {
+    let (source, mut sink) =
+        tokio::io::split(shell.config.transport.connect(tuned(stream)?).await?);
     let mut writer = Writer::new(&mut sink);
     let Versions { oldest, newest } = shell.spoken();
     writer.push(&Hello { oldest, cluster_id: shell.cluster(), sender: shell.config.name.clone() });
     writer.push(&newest);
+    if terms.is_shared {
+        writer.push(&Frame::Share);
+    }
     writer.flush().await?;
-    let mut reader = Reader::new(source, reply_bytes_max);
-    reader.next::<Welcome>().await?.map_err(io::Error::other)?;
+    let mut reader = Reader::new(source, terms.reply_bytes_max);
+    reader.greeting::<Welcome>().await?.map_err(io::Error::other)?;
     Ok((reader, sink))
 }
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
+    use futures::FutureExt;
     use leaseflow_protocol::store::{Layout, PendingReply, Request, Store};
     use tokio::time::Instant;
 
@@ -262,10 +166,14 @@ mod tests {
         let store = Arc::new(Mute(Layout::even(1)));
         let worker = Worker::start(Config::new("a", "1", anywhere, anywhere), store).await.unwrap();
         let address = socket.local_addr().unwrap().to_string();
-        let (link, began) =
-            (Link::new(worker.shell.clone(), Tenure(2), address, 300), Instant::now());
+        let shell = worker.shell.clone();
+        let (link, began) = (Arc::<Link>::default(), Instant::now());
         link.outbox.push(&"v".repeat(16 << 20));
-        tokio::spawn(link.clone().run());
+        link.used.notify_one();
+        let dialer = link.clone();
+        tokio::spawn(
+            async move { connect(&shell, &dialer, Tenure(2), &address, 300, Ok(())).await },
+        );
         // A refusal empties it.
         while link.outbox.is_full() {
             sleep(REDIAL_PAUSE_FIRST).await;

@@ -15,16 +15,17 @@ use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
 use super::frames::Frame;
-use super::outbound::{Dialed, dial};
+use super::link::Halves;
+use super::outbound::{Terms, dial};
 use crate::shell::Shell;
 use crate::stats::sample::Sample;
 
-const SAMPLE_BYTES_MAX: usize = 1 << 20;
+const TERMS: Terms = Terms { reply_bytes_max: 1 << 20, is_shared: false, is_doubted: false };
 const SAMPLE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A way to one worker, which connects when it must.
 #[derive(Default)]
-pub(crate) struct SampleClient(Option<Dialed>);
+pub(crate) struct SampleClient(Option<Halves>);
 
 impl SampleClient {
     pub(crate) async fn ask(&mut self, shell: &Shell, address: &str) -> Option<Arc<Sample>> {
@@ -65,7 +66,7 @@ impl SampleClient {
             {
                 return Ok(answered);
             }
-            exchange(dial(shell, address, SAMPLE_BYTES_MAX, || {}).await?, frame).await
+            exchange(dial(shell, address, TERMS, || {}).await?, frame).await
         };
         let (dialed, answer) = timeout(SAMPLE_TIMEOUT, asking).await.ok()?.ok()?;
         self.0 = Some(dialed);
@@ -74,9 +75,9 @@ impl SampleClient {
 }
 
 async fn exchange<T: DeserializeOwned>(
-    (mut reader, mut sink): Dialed,
+    (mut reader, mut sink): Halves,
     frame: &Frame,
-) -> io::Result<(Dialed, T)> {
+) -> io::Result<(Halves, T)> {
     let mut writer = Writer::new(&mut sink);
     writer.push(frame);
     writer.flush().await?;

@@ -132,6 +132,13 @@ impl Outbox {
         self.frames.lock().bytes = Vec::new();
     }
 
+    /// Takes the frames that wait in another peer's outbox, which nobody is writing.
+    pub(crate) fn take_over(&self, other: &Self) {
+        let mut bytes = mem::take(&mut other.frames.lock().bytes);
+        self.frames.lock().bytes.append(&mut bytes);
+        self.filled.notify_one();
+    }
+
     pub(crate) async fn wait_for_room(&self) {
         while self.is_full() {
             self.emptied.notified().await;

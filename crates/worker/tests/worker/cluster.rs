@@ -62,6 +62,19 @@ async fn a_dead_worker_is_recovered_without_waiting_for_its_lease() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_worker_is_answered_on_the_connection_that_it_opened() {
+    let (store, [holder]) = cluster().await;
+    holder.hold(&["a"]).await;
+    let mute = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let peer_advertise = Some(mute.local_addr().unwrap().to_string());
+    let caller = join(&store, Config { peer_advertise, ..config("caller") }).await;
+    // No dial of the holder's is ever welcomed, so only the caller's can carry its answer.
+    let tenure = holder.tenure().await;
+    assert_eq!(caller.add(&["a"]).await, [2]);
+    assert!(!store.has_ended(tenure));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_worker_of_another_cluster_is_not_listened_to() {
     let (store, [native]) = cluster().await;
     let stranger = join(&store, Config { cluster_id: "other".into(), ..config("stranger") }).await;
