@@ -6,6 +6,9 @@
 //!
 //! Pings are further apart while keys are slow to come, and only one leaves at each tick. So they do
 //! not feed congestion, and the more workers seem slow at once, the longer it takes to accuse any.
+//!
+//! A pong that comes late earns its sender *patience*, as a late acknowledgement does in TCP. Hundreds
+//! of workers would otherwise bury a slow machine in pings and detours, and then vote it out.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,6 +18,10 @@ use leaseflow_protocol::membership::View;
 const PING_INTERVAL_MS_MIN: u64 = 100;
 /// A worker that has ignored this many pings is reported as silent.
 const PINGS_IGNORED_MAX: u32 = 5;
+
+/// A worker that is known to be late is then accused after 3 s, and any other after 0.6.
+const PATIENCE_MS_MAX: u64 = 500;
+const PATIENCE_MEMORY_MS: u64 = 10_000;
 
 /// A link is broken once it has been silent for this many of a relay's round trips. On a slow link
 /// TCP may hold a message back for one more, or for two if it has lost a packet.
@@ -28,10 +35,17 @@ struct Probe {
     owed_since_ms: u64,
     /// When it was last pinged, or else first asked.
     asked_ms: u64,
+    patience_ms: u64,
     pings: u32,
     refused: bool,
     /// The worker through which it answers, and how many pings it had been sent when it last did.
     relay: Option<(Tenure, u32)>,
+}
+
+impl Probe {
+    fn due_ms(&self, overdue_ms: u64) -> u64 {
+        self.asked_ms + overdue_ms.max(self.patience_ms).max(PING_INTERVAL_MS_MIN)
+    }
 }
 
 #[derive(Default)]
@@ -40,14 +54,18 @@ pub(crate) struct Reach {
     probes: BTreeMap<Tenure, Probe>,
     /// The tenures that have ever given one.
     reached: BTreeSet<Tenure>,
+    /// The most patience that each has lately earned, and until when it keeps that.
+    patience: BTreeMap<Tenure, (u64, u64)>,
 }
 
 impl Reach {
     /// Starts pinging `tenure`, unless it responds soon.
     pub(crate) fn expect(&mut self, tenure: Tenure, now_ms: u64) {
+        let patience_ms = self.patience_ms(tenure, now_ms);
         self.probes.entry(tenure).or_insert(Probe {
             owed_since_ms: now_ms,
             asked_ms: now_ms,
+            patience_ms,
             pings: 0,
             refused: false,
             relay: None,
@@ -58,6 +76,20 @@ impl Reach {
         if self.probes.remove(&tenure).is_some() {
             self.reached.insert(tenure);
         }
+    }
+
+    /// Of a direct pong.
+    pub(crate) fn record_round_trip(&mut self, tenure: Tenure, took_ms: u64, now_ms: u64) {
+        let earned_ms = PATIENCE_MS_MAX.min(2 * took_ms);
+        if earned_ms >= self.patience_ms(tenure, now_ms).max(PING_INTERVAL_MS_MIN) {
+            self.patience.insert(tenure, (earned_ms, now_ms + PATIENCE_MEMORY_MS));
+        }
+    }
+
+    /// How late `tenure` may be with no cause for alarm. Zero for one that has been prompt.
+    pub(crate) fn patience_ms(&self, tenure: Tenure, now_ms: u64) -> u64 {
+        let kept = self.patience.get(&tenure).filter(|(_, until_ms)| now_ms < *until_ms);
+        kept.map_or(0, |(patience_ms, _)| *patience_ms)
     }
 
     /// Its pings, or their answers, are only behind a long message.
@@ -119,17 +151,17 @@ impl Reach {
             probe.relay.take_if(|(relay, _)| view.has_ended(*relay));
         }
         self.reached.retain(|tenure| !view.has_ended(*tenure));
+        self.patience.retain(|tenure, _| !view.has_ended(*tenure));
     }
 
     pub(crate) fn next_ping_ms(&self, overdue_ms: u64) -> Option<u64> {
-        let asked_ms = self.probes.values().map(|probe| probe.asked_ms).min()?;
-        Some(asked_ms + overdue_ms.max(PING_INTERVAL_MS_MIN))
+        self.probes.values().map(|probe| probe.due_ms(overdue_ms)).min()
     }
 
     /// The tenure to ping at this tick, and how many pings it has ignored.
     pub(crate) fn poll_ping(&mut self, overdue_ms: u64, now_ms: u64) -> Option<(Tenure, u32)> {
-        self.next_ping_ms(overdue_ms).filter(|due_ms| *due_ms <= now_ms)?;
-        let (tenure, probe) = self.probes.iter_mut().min_by_key(|(_, probe)| probe.asked_ms)?;
+        let due = self.probes.iter_mut().filter(|(_, probe)| probe.due_ms(overdue_ms) <= now_ms);
+        let (tenure, probe) = due.min_by_key(|(_, probe)| probe.asked_ms)?;
         probe.asked_ms = now_ms;
         let ignored = probe.pings;
         probe.pings = ignored.saturating_add(1);

@@ -150,7 +150,10 @@ impl Leases {
         let acquisition = self.acquisition(line);
         let until_ms = match acquisition.state {
             AttemptState::Asking { until_ms, .. } => until_ms,
-            _ => cx.now_ms + (cx.config.peer_timeout_ms << acquisition.backoffs),
+            _ => {
+                let usual_ms = cx.config.peer_timeout_ms << acquisition.backoffs;
+                cx.now_ms + usual_ms + cx.peers.patience_ms(holder, cx.now_ms)
+            }
         };
         acquisition.state = AttemptState::Asking { sent: terms, until_ms };
         let token = acquisition.hint.map_or(acquisition.last_known.token, |(_, token)| token);

@@ -105,6 +105,11 @@ impl Peers {
         !self.reach.is_quiet(tenure) || self.is_relayed(tenure)
     }
 
+    /// How much longer than usual to wait for `tenure`, since it has lately been late.
+    pub(crate) fn patience_ms(&self, tenure: Tenure, now_ms: u64) -> u64 {
+        self.reach.patience_ms(tenure, now_ms)
+    }
+
     /// Whether some worker may have no room.
     pub(crate) fn is_any_full(&self) -> bool {
         self.is_any_quiet
@@ -201,6 +206,9 @@ impl Peers {
         }
         match message {
             Message::Ping(sent_ms) => self.send_by(relay, from, Message::Pong(sent_ms), view),
+            Message::Pong(sent_ms) if relay.is_none() => {
+                self.reach.record_round_trip(from, now_ms.saturating_sub(sent_ms), now_ms)
+            }
             Message::Pong(_) => {}
             message => return Some((from, message)),
         }

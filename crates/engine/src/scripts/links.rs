@@ -3,7 +3,7 @@
 use leaseflow_protocol::request::{Answer, Operation};
 use leaseflow_protocol::workflow::Secret;
 
-use super::packet::Kind;
+use super::packet::{Body, Kind};
 use super::workflows::Workflows;
 use super::world::World;
 use super::{A, B, C, FAILOVER_MS};
@@ -101,6 +101,46 @@ fn a_forward_that_is_lost_in_a_broken_link_does_not_wait_out_its_time() {
             |it| matches!(world.answer(it), Some(Answer::Decided { replayed: true, .. }));
         assert_eq!([with_id, repeat].map(is_replay), [false, true]);
     }
+}
+
+/// Has B take one of A's keys every two seconds, while all that peers send A is so late in turn.
+fn taking_keys_from_a_late_worker(delays_ms: &[u64]) -> World {
+    let (mut world, kinds) = (World::new(), [Kind::Other, Kind::Pong, Kind::Forward]);
+    world.grow_to(8);
+    let keys = Vec::from_iter((0..delays_ms.len()).map(|number| format!("key-{number}")));
+    keys.iter().for_each(|key| world.place(A, key));
+    kinds.into_iter().for_each(|kind| world.hold(A, kind));
+    let mut late = Vec::new();
+    for (key, delay_ms) in keys.iter().zip(delays_ms) {
+        let ticket = world.start(B, "add", &[key]);
+        for _ in 0..2000 / TICK_MS {
+            for packet in kinds.into_iter().flat_map(|kind| world.intercept_all(A, kind)) {
+                late.push((matches!(packet.body, Body::Peer(_)).then_some(*delay_ms), packet));
+            }
+            for (left_ms, _) in &mut late {
+                *left_ms = left_ms.and_then(|left_ms| left_ms.checked_sub(TICK_MS));
+            }
+            late.extract_if(.., |(left_ms, _)| left_ms.is_none())
+                .for_each(|(_, it)| world.inject(it));
+            world.wait(TICK_MS);
+        }
+        assert_eq!(world.result(ticket), [2]);
+    }
+    world
+}
+
+#[test]
+fn a_worker_that_grows_later_and_later_is_not_voted_out() {
+    let world = taking_keys_from_a_late_worker(&[300, 1800, 1800, 1800]);
+    assert_eq!(world.count(Counter::TenuresEnded), 0);
+}
+
+#[test]
+fn a_worker_that_is_known_to_be_late_is_sent_nothing_more_for_that() {
+    let [first, all] = [1, 5].map(|keys| taking_keys_from_a_late_worker(&vec![400; keys]));
+    let added = |counter| all.count(counter) - first.count(counter);
+    assert_eq!([Counter::LeaseRequestsTimedOut, Counter::Relayed].map(added), [0, 0]);
+    assert_eq!(added(Counter::PeerMessages), 4 * 2);
 }
 
 /// All that comes to A is 600 ms late. Its direct pongs to B are later still, so the relayed ones win.
