@@ -77,6 +77,14 @@ impl Opener {
         let (response, outgoing) = self.0.send_request(request, false).map_err(broken)?;
         Ok(Stream { outgoing, incoming: Incoming::Awaited(response), unread: Bytes::new() })
     }
+
+    /// Gives it back once the other end has answered a stream, which then ends with nothing said.
+    pub async fn pinged(self) -> io::Result<Self> {
+        if let Incoming::Awaited(response) = &mut self.clone().open()?.incoming {
+            response.await.map_err(broken)?;
+        }
+        Ok(self)
+    }
 }
 
 /// One end of a stream. Any thread may use it.

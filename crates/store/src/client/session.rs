@@ -5,6 +5,9 @@
 //! leader that only goes quiet is not dropped, since it may just be busy: the
 //! session asks the other replicas, and moves when one of them has a later term.
 //!
+//! If it stays quiet, the connection *lapses*: calls fail in their time, no more are sent, and the
+//! session takes any leader that answers, even the same. A connection that speaks first is kept.
+//!
 //! No call fails while its leader keeps answering. It would be made again, behind
 //! its own first copy, and a queue that was once too long would stay so for ever.
 //! Nor does one fail while it, its answer or an entry before it is still crossing a link.
@@ -125,6 +128,49 @@ impl Session {
     }
 }
 
+/// How one connection to a leader is going.
+struct Talk {
+    leadership: Leadership,
+    outbox: mpsc::UnboundedSender<Arc<Queued>>,
+    heard_at: Instant,
+    advanced_at: Instant,
+    finishing_since: Option<Instant>,
+    /// A leader that is about to be replaced may keep answering, and never get to say so.
+    is_suspect: bool,
+    /// The search for a later leader, or during a lapse for any.
+    rival: Option<BoxFuture<'static, Leader>>,
+    lapse: Option<Lapse>,
+    /// Answers that are still to come for calls that have failed.
+    abandoned: usize,
+}
+
+impl Talk {
+    fn new(leadership: Leadership, outbox: mpsc::UnboundedSender<Arc<Queued>>) -> Self {
+        Self {
+            leadership,
+            outbox,
+            heard_at: Instant::now(),
+            advanced_at: Instant::now(),
+            finishing_since: None,
+            is_suspect: false,
+            rival: None,
+            lapse: None,
+            abandoned: 0,
+        }
+    }
+
+    fn send(&self, call: &Call) {
+        self.outbox.send(call.request.clone()).ok();
+    }
+}
+
+/// A silence that has outlasted the session's patience.
+struct Lapse {
+    began: Instant,
+    /// How many of the calls that wait were sent before it.
+    sent: usize,
+}
+
 struct Driver {
     directory: Directory,
     search: Arc<Search>,
@@ -161,7 +207,7 @@ impl Driver {
         while !self.waiting.is_empty() || began.elapsed() < self.seeking_min() {
             tokio::select! {
                 biased;
-                _ = self.ticks.tick() => self.expire(),
+                _ = self.ticks.tick() => drop(self.expire()),
                 leader = &mut seeking => return Some(leader),
                 Some(call) = self.incoming.recv() => self.waiting.push_back(call),
             }
@@ -175,79 +221,109 @@ impl Driver {
     }
 
     /// Talks to `leader` until it is lost, or until a later one or a better connection is found.
-    async fn converse(&mut self, leader: Leader) -> Option<Leader> {
+    async fn converse(&mut self, Leader { leadership, connection }: Leader) -> Option<Leader> {
         self.transfer.record_hang_up();
-        let Connection { mut reader, writer, is_stream, .. } = leader.connection;
+        let Connection { mut reader, writer, is_stream, .. } = connection;
         let (outbox, unsent) = mpsc::unbounded_channel();
-        let send = |call: &Call| outbox.send(call.request.clone()).unwrap_or(());
         let mut sending = pin!(transmit(writer, unsent));
-        self.waiting.iter().for_each(send);
+        let mut talk = Talk::new(leadership, outbox);
+        self.waiting.iter().for_each(|call| talk.send(call));
 
-        let node = leader.leadership.node_id;
-        let pace = self.directory.pace(node);
-        // One that is about to be replaced may keep answering, and never get to say so.
-        let mut is_suspect = false;
-        let mut rival: Option<BoxFuture<'static, Leader>> = None;
-        let (mut heard_at, mut advanced_at) = (Instant::now(), Instant::now());
-        let mut finishing_since: Option<Instant> = None;
-        let mut successor = pin!(self.search.clone().follow(self.group, leader.leadership));
-        let (mut dialing, mut dialed) = (self.leave_stream(is_stream, leader.leadership), None);
+        let mut successor = pin!(self.search.clone().follow(self.group, leadership));
+        let (mut dialing, mut dialed) = (self.leave_stream(is_stream, leadership), None);
         loop {
-            let owed = self.waiting.len();
+            let owed = talk.abandoned + self.waiting.len();
             // New calls wait for this, so that none is sent twice or overtakes another. If the dial
             // has failed, the next call searches afresh.
-            if let Some(own) = dialed.take_if(|_| owed == 0) {
+            if let Some(own) = dialed.take_if(|_| owed == 0 || talk.lapse.is_some()) {
                 return own;
             }
             tokio::select! {
                 biased;
                 response = reader.next_or_part::<Response>() => {
-                    let response = response.ok()?;
-                    let is_finishing = response.is_none() && self.finishes_answers;
-                    finishing_since =
-                        is_finishing.then(|| finishing_since.unwrap_or_else(Instant::now));
-                    let response = response.unwrap_or(Response::Progress);
-                    if !is_suspect && rival.take().is_some() {
-                        pace.record_silence(heard_at.elapsed());
-                    }
-                    heard_at = Instant::now();
-                    match response {
-                        Response::Busy => continue,
-                        Response::Committed(entry) => self.directory.record_commit(self.group, entry),
-                        Response::Progress => self.record_progress(node, reader.arriving_bytes()),
-                        Response::Answer(answer) => {
-                            self.transfer.record_answer();
-                            self.waiting.pop_front()?.answer.send(answer).ok();
-                        }
-                    }
-                    advanced_at = heard_at;
+                    self.hear(&mut talk, response.ok()?, reader.arriving_bytes())?;
                 }
-                () = tick(&mut self.ticks, &self.directory), if owed > 0 => {
-                    if self.has_waited_enough(node, heard_at, advanced_at) {
-                        return None;
-                    }
-                    is_suspect = self.directory.detector.suspects(node);
-                    let is_quiet = heard_at.elapsed() >= pace.patience(QUIET_MAX);
-                    if finishing_since.is_some_and(|since| since.elapsed() < FINISHING_MAX) {
-                        rival = None;
-                    } else if (is_quiet || is_suspect) && rival.is_none() {
-                        rival = Some(self.search.clone().seek(self.group, Some(leader.leadership)));
-                    }
-                }
+                () = tick(&mut self.ticks, &self.directory), if owed > 0 => self.review(&mut talk)?,
                 later = &mut successor => return Some(later),
-                Some(later) = OptionFuture::from(rival.as_mut()) => return Some(later),
+                Some(later) = OptionFuture::from(talk.rival.as_mut()) => return Some(later),
                 own @ Some(_) = OptionFuture::from(dialing.as_mut()) => (dialing, dialed) = (None, own),
                 call = self.incoming.recv(), if dialed.is_none() && (owed == 0 || !self.incoming.is_closed()) => {
                     let call = call?;
                     if owed == 0 {
-                        (heard_at, advanced_at) = (Instant::now(), Instant::now());
+                        (talk.heard_at, talk.advanced_at) = (Instant::now(), Instant::now());
                     }
-                    send(&call);
+                    if talk.lapse.is_none() {
+                        talk.send(&call);
+                    }
                     self.waiting.push_back(call);
                 }
                 _ = &mut sending => return None,
             }
         }
+    }
+
+    /// `response` is `None` for a part of one. Gives `None` for an answer that is not owed.
+    fn hear(
+        &mut self,
+        talk: &mut Talk,
+        response: Option<Response>,
+        arriving_bytes: usize,
+    ) -> Option<()> {
+        let node = talk.leadership.node_id;
+        let is_finishing = response.is_none() && self.finishes_answers;
+        talk.finishing_since =
+            is_finishing.then(|| talk.finishing_since.unwrap_or_else(Instant::now));
+        if let Some(Lapse { sent, .. }) = talk.lapse.take() {
+            self.waiting.iter().skip(sent).for_each(|call| talk.send(call));
+            self.directory.pace(node).record_silence(CALL_TIMEOUT);
+            talk.rival = None;
+        } else if !talk.is_suspect && talk.rival.take().is_some() {
+            self.directory.pace(node).record_silence(talk.heard_at.elapsed());
+        }
+        talk.heard_at = Instant::now();
+        match response.unwrap_or(Response::Progress) {
+            Response::Busy => return Some(()),
+            Response::Committed(entry) => self.directory.record_commit(self.group, entry),
+            Response::Progress => self.record_progress(node, arriving_bytes),
+            Response::Answer(answer) => {
+                self.transfer.record_answer();
+                if talk.abandoned > 0 {
+                    talk.abandoned -= 1;
+                } else {
+                    self.waiting.pop_front()?.answer.send(answer).ok();
+                }
+            }
+        }
+        talk.advanced_at = talk.heard_at;
+        Some(())
+    }
+
+    /// At each tick while an answer is owed. Gives `None` once the connection is to be given up.
+    fn review(&mut self, talk: &mut Talk) -> Option<()> {
+        let (node, silence) = (talk.leadership.node_id, talk.heard_at.elapsed());
+        if talk.advanced_at.elapsed() >= self.transfer.patience(BUSY_MAX) {
+            return None;
+        }
+        if talk.lapse.is_none()
+            && silence >= self.transfer.patience(self.directory.patience(node, CALL_TIMEOUT))
+        {
+            talk.lapse = Some(Lapse { began: Instant::now(), sent: self.waiting.len() });
+            talk.rival = Some(self.search.clone().seek(self.group, None));
+        }
+        if let Some(Lapse { began, sent }) = &mut talk.lapse {
+            let failed = self.expire().min(*sent);
+            (*sent, talk.abandoned) = (*sent - failed, talk.abandoned + failed);
+            let is_over = self.waiting.is_empty() && began.elapsed() >= self.seeking_min();
+            return (!is_over).then_some(());
+        }
+        talk.is_suspect = self.directory.detector.suspects(node);
+        let is_quiet = silence >= self.directory.pace(node).patience(QUIET_MAX);
+        if talk.finishing_since.is_some_and(|since| since.elapsed() < FINISHING_MAX) {
+            talk.rival = None;
+        } else if (is_quiet || talk.is_suspect) && talk.rival.is_none() {
+            talk.rival = Some(self.search.clone().seek(self.group, Some(talk.leadership)));
+        }
+        Some(())
     }
 
     fn leave_stream(
@@ -258,12 +334,6 @@ impl Driver {
         is_stream.then(|| self.search.clone().dial_at_leisure(self.group, leader).boxed())
     }
 
-    fn has_waited_enough(&self, node: NodeIndex, heard_at: Instant, advanced_at: Instant) -> bool {
-        heard_at.elapsed() >= self.transfer.patience(self.directory.patience(node, CALL_TIMEOUT))
-            && !self.directory.is_excused(node, heard_at.elapsed())
-            || advanced_at.elapsed() >= self.transfer.patience(BUSY_MAX)
-    }
-
     fn record_progress(&mut self, node: NodeIndex, arriving_bytes: usize) {
         self.transfer.record_progress();
         let calls = self.waiting.iter().map(|it| it.request.call.command.len());
@@ -271,10 +341,10 @@ impl Driver {
         self.progress.fetch_add(1, Ordering::Relaxed);
     }
 
-    /// Fails the calls that are out of time.
-    fn expire(&mut self) {
+    /// Fails the calls that are out of time, and says how many.
+    fn expire(&mut self) -> usize {
         let now = Instant::now();
-        while self.waiting.pop_front_if(|call| call.deadline <= now).is_some() {}
+        std::iter::from_fn(|| self.waiting.pop_front_if(|call| call.deadline <= now)).count()
     }
 }
 

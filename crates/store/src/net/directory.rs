@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,16 +16,16 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::Notify;
-use tokio::time::{Instant, timeout};
+use tokio::time::sleep;
 
 use crate::control::placement::PlacementMap;
 use crate::fingerprint::Fingerprint;
 use crate::health::detector::Detector;
 use crate::membership::{Membership, Nodes};
 use crate::net::standing::Standing;
-use crate::net::timeouts::Pace;
+use crate::net::timeouts::{Pace, SLACK};
 use crate::net::{
-    Callee, Connection, DIAL_TIMEOUT, Network, Purpose, Service, Testimony, late, within,
+    Callee, Connection, DIAL_TIMEOUT, Network, PATIENCE_MAX, Purpose, Service, Testimony, within,
 };
 use crate::rollback::creation::Creation;
 use crate::rollback::startup::{self, Report, Reports};
@@ -35,8 +34,7 @@ use crate::status::NodeStatus;
 use crate::storage::LogEnds;
 use crate::watch;
 
-/// One connection may be stuck, though the probes' is not.
-const LATENESS_MAX: Duration = Duration::from_secs(3);
+const REDIAL_PAUSE: Duration = Duration::from_millis(100);
 
 /// Clones learn together.
 #[derive(Clone)]
@@ -56,7 +54,7 @@ pub struct Directory {
     witnessed: Arc<Mutex<Testimony>>,
     placement: watch::Sender<Arc<PlacementMap>>,
     paces: Arc<Mutex<BTreeMap<NodeIndex, Arc<Pace>>>>,
-    pub(super) standing: Arc<Mutex<BTreeMap<NodeIndex, Standing>>>,
+    pub(super) standing: Arc<Mutex<BTreeMap<NodeIndex, Arc<Standing>>>>,
 }
 
 impl Directory {
@@ -188,32 +186,33 @@ impl Directory {
 
     /// How long to wait for `node`: the `usual` time, or more while it is slow.
     pub(crate) fn patience(&self, node: NodeIndex, usual: Duration) -> Duration {
-        self.pace(node).patience(usual)
+        let round_trips = SLACK * self.detector.steady_round_trip(node);
+        self.pace(node).patience(usual).max(round_trips.min(PATIENCE_MAX))
     }
 
-    /// Whether to keep a connection on which `node` has been silent for too long. To hang up on a node
-    /// that is only late costs it a handshake, and all that it was asked once more.
-    pub(crate) fn is_excused(&self, node: NodeIndex, silence: Duration) -> bool {
-        silence < LATENESS_MAX
-            && self.detector.is_only_late(node, self.patience(node, DIAL_TIMEOUT))
-    }
-
-    /// Waits for what `node` owes, for the usual time and for as long as it is excused.
+    /// Waits for the greeting of `node`, or for its first word.
     pub(crate) async fn in_time<T>(
         &self,
         node: NodeIndex,
         owed: impl Future<Output = io::Result<T>>,
     ) -> io::Result<T> {
-        let (began, mut owed) = (Instant::now(), pin!(owed));
-        let usual = self.patience(node, DIAL_TIMEOUT);
-        let mut patience = usual;
-        loop {
-            match timeout(patience, &mut owed).await {
-                Ok(outcome) => return outcome,
-                Err(_) if self.is_excused(node, began.elapsed()) => patience = DIAL_TIMEOUT / 4,
-                Err(_) => return Err(late(usual)),
+        within(self.patience(node, DIAL_TIMEOUT), owed).await
+    }
+
+    /// The rival of a connection that has fallen silent. Keep that one until this ends, and drop this
+    /// if it speaks first. An error means that the node is gone.
+    pub(crate) async fn redial(&self, node: NodeIndex, purpose: Purpose) -> io::Result<Connection> {
+        within(PATIENCE_MAX, async {
+            loop {
+                match self.dial(node, purpose).await {
+                    Err(error) if error.kind() == io::ErrorKind::TimedOut => {
+                        sleep(REDIAL_PAUSE).await
+                    }
+                    dialed => return dialed,
+                }
             }
-        }
+        })
+        .await
     }
 
     pub(crate) fn pace(&self, node: NodeIndex) -> Arc<Pace> {
@@ -254,16 +253,17 @@ impl Directory {
         let dialed = pace.time(self.in_time(index, dialing)).await;
         if dialed.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::TimedOut) {
             if is_stream {
-                self.forget_standing(index);
+                self.doubt_standing(index);
+            } else {
+                let (route, versions) = ((self.network.clone(), address.clone()), self.spoken());
+                pace.scout(move || {
+                    let (network, address) = route.clone();
+                    async move {
+                        Connection::dial(&*network, &address, versions, None, Purpose::Introduction)
+                            .await
+                    }
+                });
             }
-            let (route, versions) = ((self.network.clone(), address.clone()), self.spoken());
-            pace.scout(move || {
-                let (network, address) = route.clone();
-                async move {
-                    Connection::dial(&*network, &address, versions, None, Purpose::Introduction)
-                        .await
-                }
-            });
         }
         dialed.map_err(|error| {
             if error.kind() == io::ErrorKind::Other {

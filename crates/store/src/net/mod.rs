@@ -411,9 +411,6 @@ pub(crate) async fn within<T>(
     limit: Duration,
     work: impl Future<Output = io::Result<T>>,
 ) -> io::Result<T> {
-    tokio::time::timeout(limit, work).await.map_err(|_| late(limit))?
-}
-
-fn late(waited: Duration) -> io::Error {
-    io::Error::new(io::ErrorKind::TimedOut, format!("no answer in {waited:?}"))
+    let late = |_| io::Error::new(io::ErrorKind::TimedOut, format!("no answer in {limit:?}"));
+    tokio::time::timeout(limit, work).await.map_err(late)?
 }

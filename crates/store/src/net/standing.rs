@@ -7,17 +7,20 @@
 //! A stream has a greeting of its own, just as a connection does. So the node makes every check on
 //! what its caller knows by then, such as the last entry that it has witnessed.
 //!
-//! A client that was cut off, or paused, has lost these connections. Its sessions then share one
-//! dial to each node, and do not each make their own.
+//! A connection is *doubted* once a greeting or a probe has been late. It is replaced only if a new
+//! one is made before it answers again. Sessions share that dial, and do not each make their own.
 //!
 //! Streams share a thread and a socket. So a session that lasts dials for itself, at its leisure.
 
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::OptionFuture;
 use leaseflow_net::streams::{self, Opener};
 use leaseflow_protocol::version::ClusterVersion;
 use tokio::sync::Mutex;
@@ -33,19 +36,25 @@ use crate::shape::NodeIndex;
 const DIAL_STAGGER: Duration = Duration::from_millis(20);
 const DIAL_PAUSE: Duration = Duration::from_millis(500);
 
-/// The connection to one node, and the task that drives it. Whoever dials it holds the lock.
-pub(super) type Standing = Arc<Mutex<Option<(Opener, JoinHandle<io::Result<()>>)>>>;
+#[derive(Default)]
+pub(super) struct Standing {
+    /// The connection to one node, and the task that drives it. Whoever dials it holds the lock.
+    connection: Mutex<Option<(Opener, JoinHandle<io::Result<()>>)>>,
+    is_doubted: AtomicBool,
+}
 
 impl Directory {
-    /// Run it only while `node` is seen to answer, since an idle connection does not show that it is dead.
-    pub(crate) async fn keep_standing(&self, node: NodeIndex) -> io::Result<Infallible> {
-        let _forget = scopeguard::guard((), |()| self.forget_standing(node));
+    /// Run it beside the probes of `node`, since an idle connection does not show that it is dead.
+    pub(crate) async fn keep_standing(&self, node: NodeIndex) -> Infallible {
+        let _doubt = scopeguard::guard((), |()| self.doubt_standing(node));
         loop {
             self.detector.pause(DIAL_PAUSE).await;
             if let Some(standing) = self.standing_at(node)
-                && standing
-                    .try_lock()
-                    .is_ok_and(|it| it.as_ref().is_none_or(|it| it.1.is_finished()))
+                && standing.connection.try_lock().is_ok_and(|it| {
+                    standing.is_doubted.load(Relaxed)
+                        || it.as_ref().is_none_or(|it| it.1.is_finished())
+                })
+                && self.detector.is_answering(node)
             {
                 sleep(DIAL_STAGGER * u32::from(node)).await;
                 self.stand(node, standing).await.ok();
@@ -54,7 +63,7 @@ impl Directory {
     }
 
     /// `None` unless this is a client of a crowded store, and `node` is not known to be down.
-    fn standing_at(&self, node: NodeIndex) -> Option<Standing> {
+    fn standing_at(&self, node: NodeIndex) -> Option<Arc<Standing>> {
         let is_wanted = self.detector.call_interval_ms() > 0
             && self.placement().version() >= ClusterVersion::STREAMS
             && !self.detector.is_left_to_probes(node);
@@ -62,19 +71,31 @@ impl Directory {
     }
 
     /// Dials unless the connection is there. All who need it meanwhile wait for that one handshake.
-    async fn stand(&self, node: NodeIndex, standing: Standing) -> io::Result<Opener> {
-        let mut standing = self.in_time(node, standing.lock().map(Ok)).await?;
-        if let Some((opener, _)) = standing.as_ref().filter(|(_, driver)| !driver.is_finished()) {
-            return Ok(opener.clone());
+    async fn stand(&self, node: NodeIndex, standing: Arc<Standing>) -> io::Result<Opener> {
+        let mut held = self.in_time(node, standing.connection.lock().map(Ok)).await?;
+        let old = held.as_ref().filter(|(_, driver)| !driver.is_finished()).map(|it| it.0.clone());
+        if let Some(opener) = old.clone().filter(|_| !standing.is_doubted.load(Relaxed)) {
+            return Ok(opener);
         }
-        let connection = self.dial_over(None, node, Purpose::Streams).await?;
-        let (opener, driver) = streams::connect(connection.into_bytes()).await?;
-        Ok(standing.insert((opener, tokio::spawn(driver))).0.clone())
+        let opener = tokio::select! {
+            biased;
+            Some(Ok(opener)) = OptionFuture::from(old.map(Opener::pinged)) => opener,
+            dialed = self.dial_over(None, node, Purpose::Streams) => {
+                let (opener, driver) = streams::connect(dialed?.into_bytes()).await?;
+                held.insert((opener, tokio::spawn(driver))).0.clone()
+            }
+        };
+        standing.is_doubted.store(false, Relaxed);
+        Ok(opener)
+    }
+
+    pub(crate) fn doubt_standing(&self, node: NodeIndex) {
+        self.standing.lock().get(&node).inspect(|it| it.is_doubted.store(true, Relaxed));
     }
 
     /// It closes with its last stream, and the next is dialled when it is needed.
     pub(crate) fn forget_standing(&self, node: NodeIndex) {
-        self.standing.lock().insert(node, Standing::default());
+        self.standing.lock().insert(node, Arc::default());
     }
 
     /// Only for what all clients ask at once when a leader is lost, or when they return.

@@ -5,6 +5,10 @@
 //! One that is silent earns none, or all who wait for it would wait longer for nothing.
 //!
 //! It also grows while a long message is crossing, since to hang up then wastes all that has come.
+//!
+//! A client whose patience has run out fails its calls, and dials again. But it keeps the silent
+//! connection until the new one has answered. A node or a path that is only late answers on the old one
+//! first, and so is spared a handshake and all that it was asked once more.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,8 +19,8 @@ use tokio::time::Instant;
 
 use crate::net::{PATIENCE_MAX, within};
 
-/// How many dials' time a wait is given.
-const SLACK: u32 = 4;
+/// How many dials' time a wait is given, or probes' round trips.
+pub(super) const SLACK: u32 = 4;
 /// How long a silence that ended is held against the next.
 const SILENCE_MEMORY: Duration = Duration::from_secs(3);
 /// On a congested link TCP falls silent for a while: this outlasts four losses in a row.

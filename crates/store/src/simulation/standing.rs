@@ -4,12 +4,12 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::{join_all, pending};
+use futures::future::join_all;
 use leaseflow_contract::insist;
 use leaseflow_protocol::store::{MetaRequest, Request};
 use leaseflow_protocol::version::ClusterVersion;
 use openraft::EntryPayload;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::leader_changes::{await_more, call_for_ever, claim};
 use super::markers::{JOURNALS, incarnation, with_a_bystander};
@@ -195,27 +195,6 @@ fn the_last_release_is_offered_no_standing_connection() {
     });
     world.run_for(5000);
     assert_eq!(CLIENT_DIALS.take(), [""; 0]);
-}
-
-#[test]
-fn a_crowd_waits_longer_for_a_node_that_answers_its_probes_but_not_for_ever() {
-    let (mut world, waits) = (settled(), Rc::new(Cell::new(Vec::new())));
-    add_crowd(&mut world, 1);
-    let told = waits.clone();
-    world.add_client(async move |client| {
-        client.status().await;
-        sleep(Duration::from_secs(3)).await;
-        let waited_ms = async || {
-            let began = Instant::now();
-            client.directory.in_time::<()>(1, pending()).await.unwrap_err();
-            began.elapsed().as_millis() / 500 * 500
-        };
-        let while_heard = waited_ms().await;
-        turmoil::partition_oneway("store-1", "client-4");
-        told.set(vec![while_heard, waited_ms().await]);
-    });
-    world.run_for(9000);
-    assert_eq!(waits.take(), [3000, 1000]);
 }
 
 #[test]

@@ -78,12 +78,6 @@ impl Detector {
         self.call_interval_ms() > 0 && self.lock().links.get(&node).is_some_and(|it| it.is_down)
     }
 
-    /// Whether this is a crowd, in which `node` has answered a probe in the last `period`.
-    pub(crate) fn is_only_late(&self, node: NodeIndex, period: Duration) -> bool {
-        let answered_at = || self.lock().links.get(&node)?.answered_at;
-        self.call_interval_ms() > 0 && answered_at().is_some_and(|at| at.elapsed() < period)
-    }
-
     /// Sleeps for about `period`. In a crowd, the checks of all of a process's links share a wake-up.
     pub(crate) async fn pause(&self, period: Duration) {
         if self.call_interval_ms() == 0 {

@@ -95,7 +95,6 @@ struct Link {
     round_trips: [Duration; WINDOW],
     least_round_trip: Option<Duration>,
     unanswered_since: Option<Instant>,
-    answered_at: Option<Instant>,
     lag: Lag,
     /// Whether the last dial was refused, as by a machine whose node is not running.
     is_down: bool,
@@ -130,7 +129,6 @@ impl Link {
     fn record_answer(&mut self, round_trip: Duration) {
         self.round_trips.rotate_right(1);
         (self.round_trips[0], self.unanswered_since) = (round_trip, None);
-        self.answered_at = Some(Instant::now());
         self.least_round_trip = Some(round_trip.min(self.least_round_trip.unwrap_or(round_trip)));
     }
 
@@ -213,6 +211,16 @@ impl Detector {
         self.lock().links.iter().filter_map(|(node, it)| Some((it.distance()?, *node))).collect()
     }
 
+    /// The lesser of the last two round trips to `node`, so that one pause does not count.
+    pub(crate) fn steady_round_trip(&self, node: NodeIndex) -> Duration {
+        let lesser = |Link { round_trips: [last, before, ..], .. }: &Link| *last.min(before);
+        self.lock().links.get(&node).map(lesser).unwrap_or_default()
+    }
+
+    pub(crate) fn is_answering(&self, node: NodeIndex) -> bool {
+        self.lock().links.get(&node).is_some_and(Link::is_answering)
+    }
+
     /// Whether this process's own probes of `node` are often late.
     pub(crate) fn suspects(&self, node: NodeIndex) -> bool {
         self.lock().links.get(&node).is_some_and(|link| link.lag.is_suspect)
@@ -250,7 +258,7 @@ impl Detector {
 
     /// Of this node, which is `me`.
     pub(crate) fn reach(&self, me: NodeIndex) -> Reach {
-        let nodes_missed = self.lock().suspects().len();
+        let nodes_missed = self.lock().nodes_missed();
         Reach { nodes_missed, clients: self.clients_served(me) }
     }
 

@@ -89,6 +89,13 @@ impl Link {
 }
 
 impl State {
+    /// How many nodes it cannot reach. One that is only slow does not count, since processes differ
+    /// on those from moment to moment, and leaders would follow.
+    pub(super) fn nodes_missed(&self) -> usize {
+        let is_silent = |link: &Link| link.lag.is_lagging && link.delay() > STALL_MARGIN;
+        self.links.values().filter(|link| link.lag.needs_no_place || is_silent(link)).count()
+    }
+
     /// Ends a round of probes, in a store of so many `nodes`.
     pub(super) fn judge(&mut self, nodes: usize) {
         let Some(median) = self.median(Link::delay) else { return };
@@ -209,6 +216,13 @@ mod tests {
     #[test]
     fn a_crowds_node_that_is_30_ms_late_is_suspected() {
         assert_eq!(Prober::new(12, 3).after(2, of(&[30])), [0]);
+    }
+
+    #[test]
+    fn a_node_that_is_only_slow_is_not_out_of_reach() {
+        let mut prober = Prober::new(30, 3);
+        assert_eq!(prober.after(2, of(&[100, 300, 900])), [0, 1, 2]);
+        assert_eq!(prober.0.nodes_missed(), 1);
     }
 
     #[test]

@@ -4,16 +4,16 @@ use std::convert::Infallible;
 use std::io;
 use std::time::Duration;
 
-use futures::future::{OptionFuture, try_join3};
+use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use super::{Echo, Link, PROBE_INTERVAL, PROBE_TIMEOUT, Probe};
 use crate::leadership::nonce;
 use crate::membership::Nodes;
 use crate::net::directory::Directory;
-use crate::net::{Connection, Purpose, within};
+use crate::net::{Connection, Purpose};
 use crate::shape::NodeIndex;
 
 /// A crowd's probes add up, so its members skip rounds while a node has not been late.
@@ -53,6 +53,9 @@ impl Directory {
                 self.detector.change(node, |link| link.is_down = is_down);
             } else {
                 self.detector.lock().links.remove(&node);
+                if is_client {
+                    self.forget_standing(node);
+                }
             }
             let is_spread = is_client && self.detector.is_left_to_probes(node);
             let extra_ms = if is_spread { nonce() % REDIAL_SPREAD_MS } else { 0 };
@@ -62,19 +65,40 @@ impl Directory {
 
     async fn probe(&self, node: NodeIndex, is_client: bool) -> io::Result<Infallible> {
         self.detector.change(node, await_answer);
-        let connection = self.dial(node, Purpose::Probes).await?;
-        let probing = self.probe_over(connection, node, is_client);
-        let standing = OptionFuture::from(is_client.then(|| self.keep_standing(node)));
-        // A node that has restarted, or been put back, is first reached here.
-        Ok(try_join3(probing, self.testify(node), standing.map(Option::transpose)).await?.0)
+        let mut connection = self.dial(node, Purpose::Probes).await?;
+        loop {
+            let resumed = Notify::new();
+            connection = tokio::select! {
+                biased;
+                rival = self.probe_over(connection, node, is_client, &resumed) => rival?,
+                Err(error) = self.keep_testifying(node, &resumed) => return Err(error),
+                never = self.keep_standing(node), if is_client => match never {},
+            };
+        }
     }
 
+    /// A node that has restarted, or been put back, is first reached by probes: on a new connection,
+    /// or after a silence.
+    async fn keep_testifying(&self, node: NodeIndex, resumed: &Notify) -> io::Result<Infallible> {
+        loop {
+            match self.testify(node).await {
+                Ok(()) => resumed.notified().await,
+                Err(error) if error.kind() == io::ErrorKind::TimedOut => {
+                    sleep(PROBE_INTERVAL).await
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    /// Until `connection` fails, or its rival has answered first, which it then gives.
     async fn probe_over(
         &self,
         mut connection: Connection,
         node: NodeIndex,
         is_client: bool,
-    ) -> io::Result<Infallible> {
+        resumed: &Notify,
+    ) -> io::Result<Connection> {
         let mut sent = 0_usize;
         loop {
             self.detector.change(node, await_answer);
@@ -91,7 +115,23 @@ impl Directory {
                 connection.send(&probe).await?;
                 connection.receive().await
             };
-            let (call_interval_ms, unix_ms, _): Echo = within(PROBE_TIMEOUT, exchange).await?;
+            let rival = async {
+                sleep(PROBE_TIMEOUT).await;
+                // A node stretches Raft's timeouts by its round trips, so it counts none this long.
+                if !is_client {
+                    return Err(io::ErrorKind::TimedOut.into());
+                }
+                self.doubt_standing(node);
+                self.redial(node, Purpose::Probes).await
+            };
+            let (call_interval_ms, unix_ms, _): Echo = tokio::select! {
+                biased;
+                echo = exchange => echo?,
+                rival = rival => return rival,
+            };
+            if sent_at.elapsed() >= PROBE_TIMEOUT {
+                resumed.notify_one();
+            }
             self.detector.lock().clocks.record(node, unix_ms, sent_at, Instant::now());
             self.detector.change(node, |link| {
                 // That a node was down says nothing of its links.

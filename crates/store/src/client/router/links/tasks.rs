@@ -227,17 +227,20 @@ impl End {
     }
 
     async fn run(self) -> Option<()> {
-        let mut pause = REDIAL_PAUSE_MIN;
+        let (mut pause, mut rival) = (REDIAL_PAUSE_MIN, None);
         loop {
-            if !self.directory.placement().has_left(self.directory.shape, self.node)
-                && let Ok(Connection { reader, writer, .. }) =
-                    self.directory.dial(self.node, Purpose::Claims).await
+            if rival.is_none()
+                && !self.directory.placement().has_left(self.directory.shape, self.node)
             {
+                rival = self.directory.dial(self.node, Purpose::Claims).await.ok();
+            }
+            if let Some(Connection { reader, writer, .. }) = rival.take() {
+                let spoke = Notify::new();
                 tokio::select! {
                     biased;
                     _ = self.transmit(writer) => {}
-                    _ = self.receive(reader) => {}
-                    _ = self.watch() => {}
+                    _ = self.receive(reader, &spoke) => {}
+                    winner = self.watch(&spoke) => rival = winner,
                 }
                 self.with_link(|link| {
                     link.transfer.record_hang_up();
@@ -276,7 +279,7 @@ impl End {
         Some(())
     }
 
-    async fn receive(&self, mut reader: Reader) -> Option<()> {
+    async fn receive(&self, mut reader: Reader, spoke: &Notify) -> Option<()> {
         loop {
             let notice = reader.next_or_part().await.ok()?.unwrap_or(Notice::Progress);
             if matches!(notice, Notice::Progress) {
@@ -285,16 +288,32 @@ impl End {
                 crossings.record_part(self.node, bytes.max(reader.arriving_bytes()));
             }
             self.router.upgrade()?.hear(self.node, notice)?;
+            spoke.notify_waiters();
+        }
+    }
+
+    /// Takes the link out of use while it is silent. Ends once its node is gone, or with a rival
+    /// connection that has answered first.
+    async fn watch(&self, spoke: &Notify) -> Option<Connection> {
+        loop {
+            self.await_silence().await?;
+            let was_up = self.with_link(|link| {
+                link.abandon(|_| true);
+                std::mem::take(&mut link.is_up)
+            })?;
+            tokio::select! {
+                biased;
+                () = spoke.notified() => self.with_link(|link| link.is_up |= was_up)?,
+                rival = self.directory.redial(self.node, Purpose::Claims) => return rival.ok(),
+            }
         }
     }
 
     /// Ends once the node has been silent for too long.
-    async fn watch(&self) -> Option<()> {
+    async fn await_silence(&self) -> Option<()> {
         let (mut heard, mut heard_at, mut idle_rounds) = (0, Instant::now(), 0);
         let usual = || self.directory.patience(self.node, CALL_TIMEOUT);
-        while heard_at.elapsed() < self.with_link(|link| link.transfer)?.patience(usual())
-            || self.directory.is_excused(self.node, heard_at.elapsed())
-        {
+        while heard_at.elapsed() < self.with_link(|link| link.transfer)?.patience(usual()) {
             self.directory.detector.pause(PING_INTERVAL).await;
             self.router.upgrade()?.links.state.lock().gateway.take_if(|node| *node == self.node);
             self.with_link(|link| {
