@@ -110,6 +110,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [A crowd on one machine](crowd.md)
 - [Dials that feed a collapse](dial-storms.md)
 - [A crowd that is late](lateness.md): two loops that make more work of lateness, and a zone's return
+- [A link that is late is kept](late-links.md): the loops that made handshakes, pings and fencings of lateness
 - [A silent zone, and its return](silent-zones.md)
 - [The path of a failover](failover-path.md): its round trips, and whether to fence the journals
 - [Hundreds of workers](hundreds-of-workers.md): an overload that did not end, what a thin worker costs, and where its waits come from

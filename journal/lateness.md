@@ -116,6 +116,8 @@ So a recovery takes under 0.1 s on a machine with room, and expiry is the longes
 
 ## What is left
 
+[A later entry](late-links.md) takes up the first of these, and deletes the 3 s.
+
 - **The loop between workers.** One connection for both directions would halve its handshakes. A first ping also waits for a handshake, which passes for a broken link: 82 took detours in one return.
 - A cut between two zones that are far apart [still fences one](silent-zones.md#a-cut-between-two-zones-can-still-fence-one). Overlapping the handover's checks would save about 0.5 s by our count, which is too little at 80 ms.
 - The crowd's margin for a slow node is still 40 ms for each millisecond of the interval. Try 8 ms again, now that probes have a thread.
