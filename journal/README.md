@@ -95,6 +95,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [One thread](one-thread.md): a worker runs everything inline until it needs more, and spaces its turns
 - [From 100,000 a second towards 200,000](network-thread.md): the engine leaves the sockets, cores are dealt out, and checkpoints take turns
 - [A worker's data path](data-path.md): runs on the engine's thread, keys that are packed, after-images encoded once, and why the skeleton is still far off
+- [Runs that leave a full engine's thread](full-engine-thread.md): a gain for settles and a loss for hot transfers, so it was not kept
 - [The optimized build](optimized-build.md) was slower than the plain one, since its nodes were killed before they wrote their profiles
 - [The engine's bookkeeping for a job](bookkeeping.md): 36,500 instructions counted, a sixth of them removed, and why 8 µs is far off
 - [Where the time goes on one machine](where-the-time-goes-on-one-machine.md): by stage and by thread, settings changed each second, and hot accounts that stay apart

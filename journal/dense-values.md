@@ -43,7 +43,7 @@ With [room](room.md), the archive on, one promo and no flags for workers, **the 
 | 28 | 100% | About 36,000 | 7,340 |
 | 24, on that machine, with runs on an executor | 92% | About 39,000 | 6,488 |
 
-Runs leave the engine's thread only when they cost three quarters of its own work. A throwaway switch made that a fifth, in the two rows that say so. That is one run each, and it was not tried on a full machine, so it is left out.
+Runs leave the engine's thread only when they cost three quarters of its own work. A throwaway switch made that a fifth, in the two rows that say so. That is one run each, and it was not tried on a full machine, so it is left out. [A later race](full-engine-thread.md) did not keep it either.
 
 Both storms, once each on 43 workers at 57,000 a second, answered everything. The worst second's p99 was 2.3 times the calm one's when cities woke, and 0.9 times when entries shifted.
 
