@@ -6,6 +6,13 @@
 //! Commands are in `nodes`, `data` and `admin`, but for those that help to write workflows: `init`,
 //! `dev` and `testbed`. The other files are what commands share.
 
+/// The standard one panics if standard error is full or closed, which would abort the process.
+macro_rules! eprintln {
+    ($($line:tt)*) => {{
+        _ = std::io::Write::write_fmt(&mut std::io::stderr(), format_args!("{}\n", format_args!($($line)*)));
+    }};
+}
+
 mod admin;
 mod allocator;
 mod data;

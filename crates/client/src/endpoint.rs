@@ -283,7 +283,9 @@ impl Endpoint {
 
     pub(crate) fn explain(&self, error: &dyn std::error::Error) -> String {
         let (url, cause) = (self.url(), root_cause(error));
-        let advice = if cause.contains("certificate") {
+        let advice = if cause.contains("UnknownCA") {
+            "it does not trust this client's certificate; check --tls-dir or LEASEFLOW_TLS_DIR"
+        } else if cause.contains("certificate") {
             "check --ca or LEASEFLOW_CA, and that the node's certificate names this host"
         } else if cause.contains("invalid HTTP") || cause.contains("corrupt message") {
             "check whether its URL begins with http:// or https://"

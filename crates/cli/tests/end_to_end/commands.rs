@@ -244,3 +244,14 @@ async fn cluster_up_gives_replicas_to_a_new_store_node_and_not_to_a_removed_one(
     assert!(!moves_replicas());
     leaseflow(&place.path(""), &["cluster", "down", "--dir=cluster"]).succeeds();
 }
+
+#[test]
+fn a_command_that_cannot_say_why_it_failed_still_exits_with_its_code() {
+    let mut command = Command::new(BINARY);
+    command.args(["deploy", "no-such-file.ts", "--url", "not a URL"]);
+    assert_eq!(command.output().unwrap().status.code(), Some(1));
+    assert_eq!(
+        command.stderr(File::create("/dev/full").unwrap()).status().unwrap().code(),
+        Some(1)
+    );
+}
