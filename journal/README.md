@@ -24,6 +24,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [Watches](watches.md): following a query, on the leases of its keys
 - [Counters](counters.md): one key that outruns one thread
 - [Split values](split-values.md): escrows for plain `get` and `put`
+- [Hot keys in a crowd](hot-keys-in-a-crowd.md): six loops that made 300 workers refuse work for minutes
 - [A dense city stays whole](dense-values.md)
 - [The hottest worker](hottest-worker.md): what limits it on many machines
 - [The whole target](whole-target.md): 300 workers and 2 billion keys in three zones

@@ -22,6 +22,8 @@ const FLOWS_MAX: usize = 256;
 /// A workflow's quota would refuse its hot keys' requests too, though their flows have room. So it
 /// has one only once this many in a row had no such key.
 const UNMIXED_ARRIVALS_MIN: usize = 32;
+/// The floor of the journal's room is never divided further. See [`super::room`].
+const JOURNAL_SHARES_MAX: usize = 16;
 /// A flow may always have this part of the ready jobs, though a backlog of others' has them all.
 const SPARSE_SHARE: usize = 64;
 /// The usual time to gather is an average over about this many jobs, which fades in about this time.
@@ -110,6 +112,8 @@ struct Flow {
     classifier: Option<Classifier>,
     /// Since then, how many in a row have entered here with none of another flow's that it also fits.
     unmixed_arrivals: usize,
+    /// Those that its limit has turned away, and that placement has not heard of.
+    refusals: usize,
 }
 
 impl Flow {
@@ -221,6 +225,7 @@ impl Admission {
                 flow.unmixed_arrivals = 0;
                 self.flooded.extend(flow.classifier.map(|_| index));
             }
+            flow.refusals += 1;
             return Err(flow.reason(None));
         }
         // Half of a request's time is left for what cannot be foreseen.
@@ -282,6 +287,7 @@ impl Admission {
                     next_tag: 0,
                     classifier: None,
                     unmixed_arrivals: 0,
+                    refusals: 0,
                 });
                 self.by_name.insert(name, index);
                 return index;
@@ -458,6 +464,14 @@ impl Admission {
         self.door.is_crowded(now_ms) || self.flooded.iter().any(|it| self.flows[*it].ready > 0)
     }
 
+    /// The hash of each hot key whose work has been refused since the last call, and how often.
+    pub(crate) fn take_refusals(&mut self) -> impl Iterator<Item = (u64, usize)> {
+        self.flows.iter_mut().filter_map(|(_, flow)| match flow.name {
+            FlowName::Key(key) if flow.refusals > 0 => Some((key, mem::take(&mut flow.refusals))),
+            _ => None,
+        })
+    }
+
     /// Notes that a job has been forwarded.
     pub(crate) fn forward(&mut self, seat: &mut Seat) {
         seat.party = None;
@@ -521,7 +535,7 @@ impl Admission {
     }
 
     pub(crate) fn tick(&mut self, workers: usize, elapsed_ms: u64) {
-        self.journal_bounds.floor = self.cluster_jobs_min / workers.max(1);
+        self.journal_bounds.floor = self.cluster_jobs_min / workers.clamp(1, JOURNAL_SHARES_MAX);
         // Or it would stay high for as long as no job ends.
         self.round_ms -= self.round_ms * (elapsed_ms as f32 / ROUND_MEMORY_MS).min(1.0);
     }
@@ -570,8 +584,9 @@ impl Admission {
         for index in &self.flooded {
             let flow = &mut self.flows[*index];
             let Some(classifier) = flow.classifier else { continue };
-            if last.by_classifier.get(&classifier).is_some_and(|quota| quota.refused > 0) {
+            if let Some(quota) = last.by_classifier.get(&classifier).filter(|it| it.refused > 0) {
                 flow.codel.record_refusal();
+                flow.refusals += quota.refused;
             }
             if matches!(classifier, Classifier::Workflow(_))
                 && flow.unmixed_arrivals < UNMIXED_ARRIVALS_MIN

@@ -9,6 +9,8 @@
 //!   not taken for a queue, however many round trips a job makes.
 //! - Time alone changes nothing. A party that stops fills the room that it had, and is sent no more.
 //! - Only a late answer takes the room below what is usual, so a burst need not wait for it to grow.
+//! - A party on a starved machine is late however little it is sent, so its room falls to about the
+//!   floor. In a crowd a fair share of that would be nothing, so the shares are limited in number.
 
 /// The same for every party of one kind.
 #[derive(Clone, Copy, Default)]

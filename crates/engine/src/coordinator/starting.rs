@@ -121,6 +121,9 @@ impl Coordinator {
         for (id, reason) in self.admission.review(|id| is_queued(&self.jobs, id), now_ms) {
             self.refuse_queued(id, reason);
         }
+        for (key, count) in self.admission.take_refusals() {
+            self.cx.placement.loads.record_refusals(key, count, now_ms);
+        }
         if self.admission.is_full(now_ms) {
             self.cx.placement.loads.record_full(now_ms);
         }

@@ -156,7 +156,7 @@ impl Leases {
     /// The worker that should have an escrow of a contended key, going by a use of it from `entry`.
     pub(crate) fn escrow_owner(&self, cx: &Context, cell: &Cell, entry: Tenure) -> Option<Owner> {
         let is_own =
-            self.cache[cell.line].is_borrowed() || cx.placement.splits_for_borrowers(&cell.key);
+            self.cache[cell.line].is_borrowed() || cx.placement.needs_own_escrow(&cell.key);
         let worker = if is_own {
             cx.tenure
         } else {

@@ -22,6 +22,8 @@ use crate::stats::Counter;
 const CLAIM_KEYS_MAX: usize = 128;
 /// The cluster's floor of jobs is taken to claim this many keys each.
 const KEYS_PER_JOB: usize = 4;
+/// That floor is never divided further, among workers and groups. See [`crate::admission`].
+const SHARES_MAX: usize = 128;
 
 impl Leases {
     /// Claims a key that nothing is known about.
@@ -47,7 +49,7 @@ impl Leases {
         let shares = cx.view.members.len().max(1) * cx.groups.all().len();
         self.claims.bounds = Bounds {
             usual: cx.config.party_room,
-            floor: KEYS_PER_JOB * cx.config.cluster_jobs_min / shares,
+            floor: KEYS_PER_JOB * cx.config.cluster_jobs_min / shares.min(SHARES_MAX),
             target_ms: cx.config.latency_target_ms,
         };
         self.claims.tick(cx.now_ms);

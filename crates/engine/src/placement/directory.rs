@@ -61,6 +61,7 @@ pub(super) struct Resident {
     pub(super) invited: Option<Tenure>,
     /// That is to relieve this worker, so even our own workflows go there.
     pub(super) is_shed: bool,
+    pub(super) is_lent: bool,
     pub(super) reason: Reason,
     /// The hash of the key that last [led](super::coupling) it, which may be its own.
     pub(super) leader: u64,
@@ -198,7 +199,7 @@ impl Placement {
     ) -> Option<Weight> {
         if let Some(resident) = self.residents.get_mut(key) {
             resident.usage.record_use(entry, hottest);
-            resident.uses_here += 1.0;
+            (resident.uses_here, resident.is_lent) = (resident.uses_here + 1.0, false);
             resident.settle_if_used_at(self.tenure);
             let weight = resident.usage.weight();
             return (weight.is_of_hot_key() && !resident.usage.is_split()).then_some(weight);
@@ -223,13 +224,17 @@ impl Placement {
         counting: Counting,
         now_ms: u64,
     ) {
+        let split = value.filter(|_| key.space() == Space::User).and_then(Split::decode);
+        // An escrow outlasts the memory of it, and is never opened twice.
+        if split.as_ref().is_some_and(|split| split.owners.contains(&self.owner)) {
+            self.handle_escrow(key.clone(), now_ms);
+        }
         if let Some(resident) = self.residents.get_mut(key) {
-            let split = value.and_then(Split::decode);
             resident.usage.record_writes(writes as f32 * self.uses_per_write_min, split.is_some());
             if counting.is_counted {
                 resident.usage.record_count();
             }
-            let is_crowd = resident.is_crowd(&self.loads);
+            let is_crowd = resident.is_crowd(key, &self.loads, now_ms);
             resident.splitting.record(split, counting, is_crowd, now_ms);
             resident.usage.is_spread_out = resident.splitting.is_spread_out();
         } else {
@@ -246,6 +251,7 @@ impl Placement {
                 splitting: Splitting::new(now_ms),
                 invited: None,
                 is_shed: false,
+                is_lent: false,
                 reason,
                 leader: 0,
                 deputy: None,
@@ -266,6 +272,9 @@ impl Placement {
         now_ms: u64,
     ) {
         self.routes.remove(key);
+        if let Some(resident) = self.residents.get_mut(key) {
+            resident.is_lent = false;
+        }
         if let Some((mut usage, reason)) = usage {
             usage.may_be_astray = false;
             self.settle_in(key, usage, reason, now_ms);
@@ -298,6 +307,7 @@ impl Placement {
     pub(crate) fn handle_loan(&mut self, key: &Key) {
         if let Some(resident) = self.residents.get_mut(key) {
             resident.usage.record_loan();
+            resident.is_lent = true;
         }
     }
 

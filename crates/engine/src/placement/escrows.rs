@@ -5,6 +5,8 @@
 //!
 //! The counter never goes round its users, for all their work would wait on its tour. It
 //! stays where it is, and serves that work until each sender has been told of its escrow.
+//! A worker with no escrow may still borrow it, for work that a hotter key keeps there. So the home of a
+//! plain value has an escrow too, and goes on with that meanwhile.
 
 use leaseflow_protocol::membership::View;
 use leaseflow_protocol::{Key, Space, Tag, Tenure};
@@ -26,20 +28,28 @@ const ESCROW_IDLE_MS_MAX: u64 = 60_000;
 
 impl Resident {
     /// Whether it has more work than one worker should, and that work can be done apart.
-    pub(super) fn is_crowd(&self, loads: &Loads) -> bool {
-        loads.is_crowd(if self.is_dense() { 0.0 } else { self.usage.uses_per_second() })
+    pub(super) fn is_crowd(&self, key: &Key, loads: &Loads, now_ms: u64) -> bool {
+        match self.is_dense() {
+            true => loads.is_crowd(0.0),
+            false => loads.is_crowd_at(key, self.usage.uses_per_second(), now_ms),
+        }
+    }
+
+    fn is_split_value(&self) -> bool {
+        self.usage.is_split() && self.splitting.is_added_to
     }
 }
 
 impl Placement {
-    /// What to gather for a declared key: our escrow, if it is a split counter from elsewhere.
+    /// What to gather for a declared key: our escrow, if it is a split counter that is elsewhere.
     #[inline]
     pub(crate) fn stand_in<'a>(&'a self, key: &'a Key) -> &'a Key {
         if self.escrows.is_empty() { key } else { self.escrow_or(key) }
     }
 
     fn escrow_or<'a>(&'a self, key: &'a Key) -> &'a Key {
-        let escrow = self.escrows.get(key).filter(|_| !self.residents.contains_key(key));
+        let is_away = |it: &Resident| it.is_lent && it.is_split_value();
+        let escrow = self.escrows.get(key).filter(|_| self.residents.get(key).is_none_or(is_away));
         escrow.map_or(key, |escrow| &escrow.key)
     }
 
@@ -57,7 +67,8 @@ impl Placement {
         };
         let is_lent = self.is_often_lent(usage);
         let is_shared = is_lent || usage.spread() >= CONTENDED_WORKERS_MIN;
-        let is_crowded = is_lent || splitting.is_spread_out() || resident.is_crowd(&self.loads);
+        let is_crowded =
+            is_lent || splitting.is_spread_out() || resident.is_crowd(key, &self.loads, now_ms);
         (usage.is_split() || is_shared && splitting.may_split(now_ms), is_crowded)
     }
 
@@ -68,16 +79,18 @@ impl Placement {
 
     /// One of `keys` that would be spread out, if clients had not learned to send all its work here.
     pub(crate) fn funnelled<'a>(&self, keys: &'a [Key], now_ms: u64) -> Option<&'a Key> {
-        let is_funnelled = |Resident { usage, splitting, .. }: &Resident| {
-            splitting.is_spread_out() && self.loads.is_crowd(per_second(usage.uses_at(self.tenure)))
+        let rate_here = |key: &Key| match self.residents.get(key) {
+            Some(Resident { usage, splitting, .. }) => {
+                splitting.is_spread_out().then(|| per_second(usage.uses_at(self.tenure)))
+            }
+            // Their routes outlast the key's stay here.
+            None => {
+                let escrow = self.escrows.get(key).filter(|it| it.is_portion)?;
+                Some(escrow.heat.uses_per_second(now_ms))
+            }
         };
-        // Their routes outlast the key's stay here.
-        let has_crowd =
-            |it: &Escrow| it.is_portion && self.loads.is_crowd(it.heat.uses_per_second(now_ms));
-        keys.iter().find(|key| match self.residents.get(*key) {
-            Some(resident) => is_funnelled(resident),
-            None => self.escrows.get(*key).is_some_and(has_crowd),
-        })
+        keys.iter()
+            .find(|key| rate_here(key).is_some_and(|it| self.loads.is_crowd_at(key, it, now_ms)))
     }
 
     /// Whether another worker keeps sending work for a key whose home is here.
@@ -86,11 +99,15 @@ impl Placement {
         resident.is_some_and(|resident| resident.usage.uses_at(worker) >= REGULAR_USES_MIN)
     }
 
-    /// Whether a plain value is to be split for the sake of its borrowers, who then open their own
-    /// escrows. The first is this worker's.
-    pub(crate) fn splits_for_borrowers(&self, key: &Key) -> bool {
+    /// Whether this worker should open an escrow of a plain value whose home is here, since that is
+    /// lent. If it is whole, that splits it, and its borrowers then open their own.
+    pub(crate) fn needs_own_escrow(&self, key: &Key) -> bool {
         self.residents.get(key).is_some_and(|Resident { usage, splitting, .. }| {
-            splitting.is_added_to && !usage.is_split() && self.is_often_lent(usage)
+            splitting.is_added_to
+                && match usage.is_split() {
+                    true => usage.loans() > 0.0 && !self.escrows.contains_key(key),
+                    false => self.is_often_lent(usage),
+                }
         })
     }
 

@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 use std::mem;
 
-use leaseflow_protocol::Tenure;
+use leaseflow_protocol::{Key, Tenure};
 use serde::{Deserialize, Serialize};
+
+use super::heat::Heat;
 
 /// A worker whose workflows wait this long for an executor, on average, is busy.
 const BUSY_WAIT_MS: f32 = 1.0;
@@ -15,6 +17,8 @@ const NEWS_MS_MAX: u64 = 2000;
 /// A key is shed only to a worker that, with it, would have at most this share of what is left here.
 /// So under even load nothing moves, however heavy that is.
 const EVEN_SHARE: f32 = 0.8;
+/// A key is too much for this worker if it is refused this often for each use.
+const REFUSED_SHARE_MIN: f32 = 1.0 / 16.0;
 
 /// What every message says of its sender.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -38,20 +42,47 @@ pub(crate) struct Loads {
     others: BTreeMap<Tenure, (Load, u64)>,
     /// The mean of their runs a second, at the last review.
     usual_runs_per_second: f32,
+    /// How many of them were busy for each that was not, and at least one. All of those may shed as
+    /// much to the same taker, before any has heard of the others' keys.
+    rivals: f32,
     split_runs_per_second_min: Option<u32>,
+    /// By the hash of the hot key whose work was refused.
+    refusals: BTreeMap<u64, Heat>,
     /// It has a part of a split value, which drew other hot keys to one worker while it was whole.
     pub(super) has_spread_out: bool,
 }
 
 impl Loads {
     pub(super) fn new(split_runs_per_second_min: Option<u32>) -> Self {
-        Self { split_runs_per_second_min, ..Self::default() }
+        Self { split_runs_per_second_min, rivals: 1.0, ..Self::default() }
     }
 
     /// Whether so many runs a second are more than one worker should have.
     pub(super) fn is_crowd(&self, rate: f32) -> bool {
         let is_enough = |min| min == 0 || rate >= self.usual_runs_per_second.max(min as f32);
         self.split_runs_per_second_min.is_some_and(is_enough)
+    }
+
+    /// The same for a key's uses. What is served says only how fast this worker is, if it refuses
+    /// the rest. So then all of the demand counts, and need only be more than other workers have.
+    pub(super) fn is_crowd_at(&self, key: &Key, rate: f32, now_ms: u64) -> bool {
+        let is_too_much = |refusals: &Heat| {
+            let refused = refusals.uses_per_second(now_ms);
+            self.split_runs_per_second_min.is_some()
+                && refused > REFUSED_SHARE_MIN * rate
+                && rate + refused >= self.usual_runs_per_second
+        };
+        self.is_crowd(rate)
+            || !self.refusals.is_empty()
+                && self.refusals.get(&key.stable_hash()).is_some_and(is_too_much)
+    }
+
+    pub(crate) fn record_refusals(&mut self, key: u64, count: usize, now_ms: u64) {
+        self.refusals.entry(key).or_default().add(count as f32, now_ms);
+    }
+
+    pub(super) fn forget_old_refusals(&mut self, now_ms: u64) {
+        self.refusals.retain(|_, refusals| refusals.is_hot(now_ms));
     }
 
     pub(crate) fn own(&self, is_unfit: bool, now_ms: u64) -> Load {
@@ -90,6 +121,8 @@ impl Loads {
         let rates = self.others.values().map(|it| it.0.runs_per_second).filter(|it| *it < u32::MAX);
         self.usual_runs_per_second =
             rates.map(|rate| rate as f32).sum::<f32>() / self.others.len().max(1) as f32;
+        let busy = self.others.values().filter(|(load, _)| load.is_busy).count();
+        self.rivals = (busy as f32 / (self.others.len() - busy).max(1) as f32).max(1.0);
     }
 
     pub(super) fn is_busy(&self, worker: Tenure) -> bool {
@@ -124,13 +157,15 @@ impl Loads {
     }
 
     /// If this worker needs relief, the workers that could take a key with so many runs a second.
+    /// One that has less than the mean may only have stalled, so it counts as having the mean.
     pub(super) fn takers(&self, rate: f32, now_ms: u64) -> Vec<Tenure> {
         let can_take = |(load, heard_ms): &(Load, u64)| {
             self.busy_reviews >= BUSY_REVIEWS_MIN
                 && !load.is_busy
                 && !load.is_unfit
                 && now_ms < heard_ms + NEWS_MS_MAX
-                && load.runs_per_second as f32 + rate <= EVEN_SHARE * (self.runs_per_second - rate)
+                && self.usual_runs_per_second.max(load.runs_per_second as f32) + rate * self.rivals
+                    <= EVEN_SHARE * (self.runs_per_second - rate)
         };
         self.others.iter().filter(|(_, news)| can_take(news)).map(|(tenure, _)| *tenure).collect()
     }
@@ -142,8 +177,40 @@ impl Loads {
     /// Counts on a move, until both workers have measured again.
     pub(super) fn record_move(&mut self, taker: Tenure, rate: f32) {
         self.runs_per_second -= rate;
+        let rivals = self.rivals;
         self.others.entry(taker).and_modify(|(load, _)| {
-            load.runs_per_second = load.runs_per_second.saturating_add(rate as u32)
+            load.runs_per_second = load.runs_per_second.saturating_add((rate * rivals) as u32)
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many keys of 100 runs a second a busy worker with 3,000 sheds, beside others with such loads.
+    fn shed_beside(others: &[(u32, bool)]) -> usize {
+        let mut loads = Loads::new(None);
+        for (worker, &(runs_per_second, is_busy)) in others.iter().enumerate() {
+            let load = Load { runs_per_second, is_busy, is_unfit: false };
+            loads.handle_report(Tenure(worker as u32), load, 0);
+        }
+        for _ in 0..BUSY_REVIEWS_MIN {
+            (0..3000).for_each(|_| loads.record_run(10));
+            loads.review(1000, |_| false);
+        }
+        let shed_one = || loads.takers(100.0, 0).first().map(|it| loads.record_move(*it, 100.0));
+        std::iter::from_fn(shed_one).count()
+    }
+
+    #[test]
+    fn the_one_worker_that_is_not_busy_is_not_given_what_all_the_others_would_shed() {
+        assert_eq!(shed_beside(&[(1000, false)]), 7);
+        assert_eq!(shed_beside(&[[(1000, true); 20].as_slice(), &[(1000, false)]].concat()), 0);
+    }
+
+    #[test]
+    fn a_worker_that_has_stalled_is_not_taken_for_idle() {
+        assert_eq!(shed_beside(&[[(2600, false); 20].as_slice(), &[(0, false)]].concat()), 0);
     }
 }

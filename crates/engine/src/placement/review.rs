@@ -57,6 +57,7 @@ impl Placement {
         self.reviewed_ms = now_ms;
         self.routes.retain(|_, route| now_ms < route.heard_ms + ROUTE_LIFETIME_MS);
         self.forget_idle_escrows(now_ms);
+        self.loads.forget_old_refusals(now_ms);
         self.residents.retain(|_, resident| resident.decay(elapsed_ms));
         self.loads.has_spread_out = self.has_spread_out(now_ms);
         self.loads.review(elapsed_ms, |tenure| view.has_ended(tenure));
@@ -65,6 +66,7 @@ impl Placement {
             self.shed_all(view, health);
         } else if config.rebalances {
             self.invite(now_ms, config, view, health);
+            self.keep_company();
         }
         self.review_strays(config, view);
         Some(self.routes_to_send().chain(self.reminders(view)).collect())

@@ -138,6 +138,18 @@ fn room_grows_to_fill_a_round_trip_that_is_longer_than_the_target() {
 }
 
 #[test]
+fn a_store_that_turns_slow_but_is_not_full_has_a_crowd_turn_nothing_away() {
+    let (mut world, mut load) = (World::new(), Load::default());
+    world.grow_to(60);
+    let near = Setting { requests_per_tick: 2, keys_per_request: 1, ..FAST };
+    load.offer(&mut world, 500, near);
+    let starved = Setting { round_trip_ms: 400, ..near };
+    assert_eq!(load.offer(&mut world, 4000, starved).refused, 0);
+    let longest_ms = load.offer(&mut world, 1000, starved).longest_ms();
+    assert!(longest_ms <= 3 * starved.round_trip_ms, "{longest_ms} ms");
+}
+
+#[test]
 fn a_crowd_at_five_times_what_its_store_can_do_keeps_it_busy_and_is_normal_at_once_afterwards() {
     const WORKERS: usize = 60;
     let adjust = |config: &mut Config| config.cluster_jobs_min = 0;

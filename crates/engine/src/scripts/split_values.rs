@@ -2,6 +2,7 @@
 
 use leaseflow_protocol::Key;
 
+use super::packet::Kind;
 use super::world::World;
 use super::{A, B, C, FAILOVER_MS};
 use crate::Counter;
@@ -114,4 +115,66 @@ fn so_are_those_that_send_it_all_to_a_worker_with_a_portion() {
     world.last_advice = None;
     drive(&mut world, 4, &[(other, "credit", &["fees"][..]); 3], Counter::Splits);
     assert!(world.last_advice.is_some_and(|it| it.value == "fees" && it.url.is_empty()));
+}
+
+#[test]
+fn a_worker_that_has_forgotten_its_escrow_borrows_the_value_only_once() {
+    let mut world = crowded_from(150);
+    drive(&mut world, 5, EVERYWHERE, Counter::Splits);
+    let home = world.holder("fees").unwrap();
+    let other = (home + 1) % 3;
+    world.wait(61_000);
+    let apart = [(home, "credit", &["fees"][..]), (other, "add", &["promo"])];
+    drive(&mut world, 2, &apart, Counter::Loans);
+    let together = [&apart[..], &apart[1..], &[(other, "credit", &["fees", "promo"])]].concat();
+    drive(&mut world, 1, &[apart[1]; 3], Counter::Loans);
+    assert_eq!(drive(&mut world, 3, &together, Counter::Loans), 1);
+    assert_eq!(world.run(home, "read", &["fees"]), [2300]);
+}
+
+#[test]
+fn the_home_of_a_split_value_goes_on_while_that_is_lent() {
+    let (mut world, first, second) = (crowded_from(150), 3, 4);
+    world.grow_to(5);
+    let promos = [(first, "add", &["spring"][..]), (second, "add", &["fall"])];
+    drive(&mut world, 5, &[EVERYWHERE, &promos].concat(), Counter::Splits);
+    let (home, loans) = (world.holder("fees").unwrap(), world.count(Counter::Loans));
+    world.run(first, "credit", &["fees", "spring"]);
+    drive(&mut world, 1, EVERYWHERE, Counter::Loans);
+
+    world.hold(second, Kind::Grant);
+    let ride = world.start(second, "credit", &["fees", "fall"]);
+    assert_eq!(world.count(Counter::Loans), loans + 2);
+    world.run(home, "credit", &["fees"]);
+    world.release(second, Kind::Grant);
+    world.wait(100);
+    world.result(ride);
+    assert_eq!(world.run(home, "read", &["fees"]), [1803]);
+}
+
+#[test]
+fn a_value_is_split_if_its_holder_is_too_slow_to_show_how_crowded_it_is() {
+    let mut world = World::with(|config| config.batch_jobs_max = 2);
+    drive(&mut world, 2, EVERYWHERE, Counter::Splits);
+    let home = world.holder("fees").unwrap();
+    assert_eq!(world.count(Counter::Splits), 0);
+    world.hold(home, Kind::Results);
+    for _ in 0..300 {
+        for worker in [A, B, C].repeat(4) {
+            world.start(worker, "credit", &["fees"]);
+        }
+        world.let_through(home, Kind::Results);
+        world.wait(10);
+    }
+    assert!(world.count(Counter::Overloaded) > 0);
+    assert_eq!(world.count(Counter::Splits), 1);
+}
+
+#[test]
+fn the_hot_keys_that_a_value_leads_move_with_it_and_are_not_lent() {
+    let mut world = World::new();
+    let city = |at| [(at, "add", &["fees"][..]), (at, "add", &["fees", "promo"])];
+    drive(&mut world, 5, &city(A), Counter::Loans);
+    assert_eq!(drive(&mut world, 10, &city(B), Counter::Loans), 0);
+    assert_eq!([world.holder("fees"), world.holder("promo")], [Some(B); 2]);
 }
