@@ -57,9 +57,14 @@ In an earlier pair the machine was so full that both programs left 84% unanswere
 
 So one pair got better and one worse, and **a starved crowd is not mended**. In `busy-host` up to 3,000 connections were opened a second, against 4,700, and clients resent 215,000 requests, against 544,000.
 
+**With all the rules** the same runs met a host that withheld up to 21 cores, and unevenly, so they compare nothing. All collapsed. Ours left 55,306 unanswered after a killed zone with 1 to 10 cores withheld,
+and 127,165 in `busy-host` with up to 14, and its frozen zone did not end in 100 s. The earlier program left nearly all unanswered, with 6 to 21.
+
+**Six workers** at 150,000 a second, secured, for 10 s, once each: a commit took 42.8 µs in workers and 50.2 in the store, against 40.6 and 48.7, and p99 was 10.9 ms against 10.2. That build had other changes too, and one pair cannot tell this from noise.
+
 ## What it costs
 
-- A peer that was late in the last 10 s, and is then cut off, gets its detour after 1 s and not 0.2. It is accused after 3 s and not 0.6.
+- A peer that was late in the last 10 s, and is then cut off, gets its detour after 1 s and not 0.2. It is accused after 3 s and not 0.6, and its probers may take as long again. In `verify`, a second cut of one worker cost 3.7 s where the first cost 1.
 - In a crowd, calls to a node that answers only its probes fail after 1 s again, and not 3.
 - In a large store, a link between two zones that is only slow no longer moves leaders to the third.
 - A worker keeps a descriptor for each peer that it has ever met, while that one's tenure lasts.
