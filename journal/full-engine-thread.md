@@ -4,7 +4,7 @@
 They go to an executor only if they cost three quarters of the engine's own work.
 
 **The rule that we tried.** Runs also leave once the engine and its runs average over 75% of a core for about 400 ms, unless they cost under a tenth of the engine's work.
-**It helped settles and hurt hot transfers, so it was not kept.** It is `6069c09d`, whose unit test was never run.
+**It helped settles and hurt hot transfers in both of two pairs, so it was not kept.** It is `6069c09d`, whose unit test was never run.
 
 ## Figures
 
@@ -22,7 +22,8 @@ Settles had the archive on. The host was often busy, and nearly every run was ov
 | `skewed` at 150,000 | **100, 74** | 7,766, 9,306 | 9.7, 11.1 | 0, 0 |
 | | 71, 23 | Unanswered | 13.6, 55.5 | 7, 12 |
 
-One run of each pair in the last four rows was sampled by `perf` for 2 s. In the last, the hot accounts [kept moving](where-the-time-goes-on-one-machine.md#hot-transfers) with the rule, which may be chance.
+One run of each pair in the last four rows was sampled by `perf` for 2 s. For the calm pair of transfers that was the run with the rule, so some of its loss may be the sampling's.
+In the last row, the hot accounts [kept moving](where-the-time-goes-on-one-machine.md#hot-transfers) with the rule, which may be chance.
 
 An earlier form went by a single window of 20 ms at 80%. On a calm host it took the [optimized build](optimized-build.md) from 308,000 to 326,000 of 330,000, in one pair.
 The dense city at 80,000 gained nothing from it: 45,000 and 45,000 in the plain build, and 53,000 and 52,000, then 47,000 and 39,000, in the optimized one.
