@@ -69,6 +69,8 @@ async fn a_worker_is_answered_on_the_connection_that_it_opened() {
     let peer_advertise = Some(mute.local_addr().unwrap().to_string());
     let caller = join(&store, Config { peer_advertise, ..config("caller") }).await;
     // No dial of the holder's is ever welcomed, so only the caller's can carry its answer.
+    // Nor can the store tell the caller that the key is free.
+    store.records_stuck.store(true, SeqCst);
     let tenure = holder.tenure().await;
     assert_eq!(caller.add(&["a"]).await, [2]);
     assert!(!store.has_ended(tenure));
