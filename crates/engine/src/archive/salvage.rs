@@ -46,6 +46,8 @@ enum Stage {
 struct Tail {
     stage: Stage,
     is_retired: bool,
+    /// It was so when the latest call left. A view may overtake that call's reply.
+    was_retired: bool,
     read: Sequence,
     /// `None` if the archive is off. The tenure owes no timeline that began after it retired.
     shipment: Option<Shipment>,
@@ -81,6 +83,7 @@ impl Salvage {
                 self.tails.entry(tenure).or_insert_with(|| Tail {
                     stage: if is_retired { Stage::Reading } else { Stage::Sealing },
                     is_retired,
+                    was_retired: is_retired,
                     read: Sequence::default(),
                     shipment: view.archive.clone().map(|archive| Shipment::new(*archive, tenure)),
                     call: None,
@@ -96,7 +99,7 @@ impl Salvage {
         let (request, tail) =
             due.find_map(|(tenure, tail)| Some((tail.request(*tenure)?, tail)))?;
         self.last_call.0 += 1;
-        tail.call = Some(self.last_call);
+        (tail.call, tail.was_retired) = (Some(self.last_call), tail.is_retired);
         Some((self.last_call, request))
     }
 
@@ -168,6 +171,12 @@ impl Tail {
                 if entries.is_empty() || self.read == end {
                     (self.stage, self.read) = (Stage::Reporting, end);
                 }
+            }
+            // It may have got further before it retired.
+            (Stage::Reporting, Reply::Archived { .. }, _)
+                if self.is_retired != self.was_retired =>
+            {
+                return None;
             }
             (Stage::Reporting, Reply::Archived { uploaded, .. }, Some(shipment))
                 if !self.is_retired
@@ -271,5 +280,25 @@ mod tests {
             let rest = calls(&mut salvage, Some(6), exposed);
             assert_eq!(rest, ["read", "ask", "close", "trim", "leave"]);
         }
+    }
+
+    #[test]
+    fn an_answer_from_before_a_tenure_retired_is_asked_for_again() {
+        let mut salvage = Salvage::default();
+        salvage.handle_view(&view(false), Some(OWN));
+        let entries = Reply::Entries { entries: Vec::new(), end: END };
+        for reply in [Reply::Journal { end: END, sealed: true }, entries] {
+            let (call, _) = salvage.poll(0).unwrap();
+            salvage.handle_store(0, call, Ok(reply));
+        }
+        let (ask, _) = salvage.poll(0).unwrap();
+        salvage.handle_view(&view(true), Some(OWN));
+        let uploaded = Uploaded { closed: Some(Tick(5)), exposed: Some(Tick(6)) };
+        salvage.handle_store(0, ask, Ok(Reply::Archived { clock_ms: 0, uploaded }));
+        let (_, next) = salvage.poll(RETRY_PAUSE_MS).unwrap();
+        let Request::Meta(MetaRequest::Archive(ArchiveRequest::Report(report))) = next else {
+            panic!("it went on to {next:?}");
+        };
+        assert_eq!(report.uploaded.closed, None);
     }
 }

@@ -1,8 +1,9 @@
 //! One connection to another worker, and the messages that wait for it.
 //!
 //! The kernel ends a connection whose path has [failed](tuned). A peer that is only late has had all
-//! its bytes acknowledged, so that never ends one to it. Behind a proxy the kernel sees no failure, so
-//! when the engine misses an answer the link is also probed, with the patience of the longest lease.
+//! its bytes acknowledged, so that ends none to it, unless it stops reading until its buffer is
+//! full. Behind a proxy the kernel sees no failure, so when the engine misses an answer the link is
+//! also probed, with the patience of the longest lease.
 //!
 //! Otherwise a link is silent. Hundreds of workers have tens of thousands of links, and if a
 //! congested network made them all probe and dial, it would stay congested after the load had gone.
