@@ -16,9 +16,11 @@ import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import javax.net.ssl.SNIHostName;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
@@ -78,6 +80,10 @@ final class Link {
         (SSLSocket) target.tls().getSocketFactory().createSocket(socket, host, port, true);
     SSLParameters parameters = secured.getSSLParameters();
     parameters.setEndpointIdentificationAlgorithm("HTTPS");
+    // The JDK gives only a name that has a dot, and a proxy chooses its certificate by the name.
+    if (!host.contains(".") && !host.startsWith("[")) {
+      parameters.setServerNames(List.of(new SNIHostName(host)));
+    }
     secured.setSSLParameters(parameters);
     secured.startHandshake();
     return secured;
@@ -137,14 +143,20 @@ final class Link {
   private Map<String, String> readHeaders() throws IOException {
     Map<String, String> headers = new HashMap<>();
     int bytes = 0;
+    String name = null;
     for (String line = readLine(); !line.isEmpty(); line = readLine()) {
       int colon = line.indexOf(':');
+      boolean isFolded = name != null && Character.isWhitespace(line.charAt(0));
       bytes += line.length();
-      if (colon < 0 || bytes > HEAD_BYTES_MAX) {
+      if ((colon < 0 && !isFolded) || bytes > HEAD_BYTES_MAX) {
         throw new IOException("it does not speak HTTP");
+      } else if (isFolded) {
+        headers.put(name, (headers.get(name) + " " + line.strip()).strip());
+      } else {
+        name = line.substring(0, colon).toLowerCase(Locale.ROOT);
+        String value = line.substring(colon + 1).strip();
+        headers.merge(name, value, (one, other) -> one.equals(other) ? one : one + ", " + other);
       }
-      String name = line.substring(0, colon).toLowerCase(Locale.ROOT);
-      headers.merge(name, line.substring(colon + 1).strip(), (one, other) -> one + ", " + other);
     }
     return headers;
   }

@@ -1,12 +1,15 @@
 package leaseflow;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.DataInputStream;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -16,6 +19,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -91,6 +95,24 @@ class HostsTest {
         cluster.signal(0, "KILL");
         for (int count = 7; count <= 12; count++) {
           assertEquals(count, TestCluster.increment(clients.get(count - 7), "paid", Id.random()));
+        }
+      }
+    }
+  }
+
+  /** A proxy with several sites chooses its certificate by that. */
+  @Test
+  void aHandshakeGivesTheUrlsNameButNoAddress() throws Exception {
+    for (String host : List.of("workers", "workers.test", "127.0.0.1", "[::1]")) {
+      try (ServerSocket server = new ServerSocket(0, 1, ip("127.0.0.1"))) {
+        URI url = URI.create("https://" + host + ":" + server.getLocalPort());
+        Link link = new Link(new Link.Target(url, ip("127.0.0.1"), SSLContext.getDefault()));
+        Time.THREADS.execute(() -> assertThrows(ConnectException.class, () -> link.connect(1)));
+        try (Socket client = server.accept()) {
+          var record = new DataInputStream(client.getInputStream());
+          record.skipNBytes(3);
+          String hello = new String(record.readNBytes(record.readUnsignedShort()), ISO_8859_1);
+          assertEquals(host.startsWith("workers"), hello.contains(host), host);
         }
       }
     }
