@@ -71,10 +71,10 @@ class Worker {
 
   /**
    * @param {string} url
-   * @param {{ token?: string, tokenFile?: import("./token-file.js").TokenFile, caFile?: string, batching: boolean }} options
+   * @param {{ token?: string, tokenFile?: import("./token-file.js").TokenFile, caFile?: string, authorities?: { pem: string }, batching: boolean }} options
    * @param {string} [address] one that the URL's name has
    */
-  constructor(url, { token, tokenFile, caFile, batching }, address) {
+  constructor(url, { token, tokenFile, caFile, authorities, batching }, address) {
     if (!/^https?:\/\//.test(url) || !URL.canParse(url)) {
       const message = `"${url}" is not a worker's URL, such as http://127.0.0.1:7400`;
       throw new AddressError("bad_address", message);
@@ -91,7 +91,9 @@ class Worker {
     this.#retryAt = batching ? undefined : Infinity;
     this.#transport = this.#url.protocol === "https:" ? https : http;
     caFile &&= anchored(caFile);
-    this.#options = { token, tokenFile, caFile, batching };
+    // The workers behind one URL share the last reading, since the file may have gone.
+    if (caFile) authorities ??= { pem: readPem(caFile) };
+    this.#options = { token, tokenFile, caFile, authorities, batching };
     this.#agent = new this.#transport.Agent({
       keepAlive: true,
       timeout: IDLE_TIMEOUT_MS,
@@ -99,7 +101,7 @@ class Worker {
       maxCachedSessions: 0,
       ...(address && { lookup: finding(address) }),
       ...(caFile && {
-        ca: readPem(caFile),
+        ca: authorities?.pem,
         // As at a node, an authority in the file need not be a root.
         allowPartialTrustChain: true,
         checkServerIdentity: checkUnlessRevoked(caFile),
@@ -287,10 +289,10 @@ class Worker {
 
   /** The cluster's may have been replaced since this client was made. */
   #readAuthoritiesAgain() {
-    const { caFile } = this.#options;
-    if (!caFile || !(this.#agent instanceof https.Agent)) return;
+    const { caFile, authorities } = this.#options;
+    if (!caFile || !authorities || !(this.#agent instanceof https.Agent)) return;
     try {
-      this.#agent.options.ca = readPem(caFile);
+      this.#agent.options.ca = authorities.pem = readPem(caFile);
     } catch {
       // It is being replaced just now, and the next attempt reads it.
     }

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import dns from "node:dns";
 import { once } from "node:events";
+import { copyFile, rm } from "node:fs/promises";
 import net from "node:net";
 import { join } from "node:path";
 import test, { after } from "node:test";
@@ -11,6 +12,15 @@ import { PATIENCE_MS, startCluster } from "./cluster.js";
 
 const cluster = await startCluster({ isSecured: true });
 after(cluster.stop);
+
+test("an address is trusted by the CA file as it was last read, though that has gone", async () => {
+  const caFile = join(cluster.dir, "brief.pem");
+  await copyFile(join(cluster.dir, "certs/ca.pem"), caFile);
+  const urls = cluster.urls[0].replace("127.0.0.1", "localhost");
+  const client = new Client({ urls, caFile, timeoutMs: PATIENCE_MS });
+  await rm(caFile);
+  await assert.rejects(client.get("a"), { code: "unauthenticated" });
+});
 
 test("a name is followed past addresses that hang or are dead, and to new ones", async (t) => {
   const [port, otherPort] = cluster.urls.map((url) => Number(new URL(url).port));
