@@ -5,9 +5,22 @@ package leaseflow
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
 	"net/http"
+	"net/url"
 )
+
+// nameToLookUp gives the URL's host in ASCII. The standard library shows that only to a dialer.
+func nameToLookUp(parsed *url.URL) string {
+	name := parsed.Hostname()
+	note := func(_ context.Context, _, address string) (net.Conn, error) {
+		name, _, _ = net.SplitHostPort(address)
+		return nil, errors.New("nothing is dialled")
+	}
+	_, _ = (&http.Transport{DialContext: note}).RoundTrip(&http.Request{URL: parsed, Header: http.Header{}})
+	return name
+}
 
 // newTransport speaks only HTTP/1.1, since it has a dialer of its own. HTTP/2 has no upgrades.
 // It dials ip, and checks the certificate there against the URL's host.

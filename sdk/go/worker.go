@@ -85,7 +85,7 @@ func newWorker(life context.Context, address string, newTransport func(string) *
 		// Only a secured worker takes a token, so one sent in the clear could only be stolen.
 		config.Token, file = "", nil
 	}
-	shared := settings{root, parsed.Hostname(), config.Token, parsed, file, !config.DisableBatching, newTransport, life}
+	shared := settings{root, nameToLookUp(parsed), config.Token, parsed, file, !config.DisableBatching, newTransport, life}
 	w := &worker{settings: shared, place: root}
 	if _, err := netip.ParseAddr(w.name); err == nil {
 		w.ip, w.ipURL, w.transport = w.name, root, newTransport(w.name)
