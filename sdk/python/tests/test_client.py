@@ -187,6 +187,8 @@ def test_a_slow_name_whose_first_address_is_silent_is_waited_for(cluster, connec
     # A port whose queue is full drops what it is sent, as a dead machine does.
     port = int(cluster.urls[0].rsplit(":", 1)[1])
     addresses = [("127.0.0.2", port), ("127.0.0.1", port)]
+    # Otherwise they are shuffled.
+    monkeypatch.setattr("leaseflow._host._random.randint", max)
     with socket.create_server(addresses[0], backlog=0):
 
         def look_up(*_, **__):
