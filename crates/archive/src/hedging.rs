@@ -1,8 +1,8 @@
 //! Sending a request again while it is still unanswered, since one that stalls holds up every cut.
 //!
-//! A request is late after four times the usual time for its size. A second copy then races it, and is
-//! itself replaced at intervals that double. The first is never given up here, so a link that has only
-//! become slow carries at most two, and the first's time then raises what is usual.
+//! A request is late after four times the usual time for its size. A second copy then races it, and that
+//! of a read is itself replaced at intervals that double. The first is never given up here, so a link that
+//! has only become slow carries at most two, and the first's time then raises what is usual.
 
 use std::sync::Mutex;
 use std::time::Duration;
@@ -18,6 +18,13 @@ const SMALL_BYTES: usize = 64 << 10;
 const CLASSES: usize = 8;
 /// For the smallest, until any request has been answered.
 const FIRST_GUESS: Duration = Duration::from_secs(1);
+
+/// What becomes of a second copy that is late too.
+#[derive(Clone, Copy)]
+pub(crate) enum LateCopy {
+    Replaced,
+    Awaited,
+}
 
 /// How long one kind of request has lately taken, for each class of size.
 #[derive(Debug, Default)]
@@ -46,6 +53,7 @@ impl UsualTimes {
     pub(crate) async fn hedge<T, E, Request: Future<Output = Result<T, E>>>(
         &self,
         bytes: usize,
+        late_copy: LateCopy,
         send: impl Fn() -> Request,
     ) -> Result<T, E> {
         let class = class_of(bytes);
@@ -60,7 +68,11 @@ impl UsualTimes {
                 sleep_until(due).await;
                 patience *= 2;
                 due = Instant::now() + patience;
-                if let Ok(Ok(answer)) = timeout_at(due, timed()).await {
+                let outcome = match late_copy {
+                    LateCopy::Replaced => timeout_at(due, timed()).await.ok(),
+                    LateCopy::Awaited => Some(timed().await),
+                };
+                if let Some(Ok(answer)) = outcome {
                     return answer;
                 }
             }
@@ -94,7 +106,7 @@ mod tests {
                 if takes_ms.is_multiple_of(2) { Ok(takes_ms) } else { Err(()) }
             }
         };
-        let outcome = times.hedge(bytes, send).await.ok();
+        let outcome = times.hedge(bytes, LateCopy::Replaced, send).await.ok();
         (sent.into_inner(), outcome)
     }
 

@@ -17,10 +17,10 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{GetOptions, GetResultPayload, ObjectStore, ObjectStoreExt};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::error::Error;
-use crate::hedging::UsualTimes;
+use crate::hedging::{LateCopy, UsualTimes};
 use crate::threads::Threads;
 
 const SILENCE_MAX: Duration = Duration::from_secs(30);
@@ -128,14 +128,8 @@ impl Place {
     }
 
     /// A call to a folder that hangs keeps its thread, and another would hang too.
-    async fn send<T, Request: Future<Output = object_store::Result<T>>>(
-        &self,
-        (times, bytes): (&UsualTimes, usize),
-        copies: Copies,
-        send: impl Fn() -> Request,
-    ) -> object_store::Result<T> {
-        let is_hedged = copies == Copies::Any && self.folder.is_none();
-        if is_hedged { times.hedge(bytes, send).await } else { send().await }
+    fn is_hedged(&self) -> bool {
+        self.folder.is_none()
     }
 
     pub(crate) async fn get(
@@ -162,7 +156,10 @@ impl Place {
                 found => found.map(Some),
             })
         };
-        let get = self.send((&self.reads, 0), Copies::Any, get);
+        let get = match self.is_hedged() {
+            true => self.reads.hedge(0, LateCopy::Replaced, get).left_future(),
+            false => get().right_future(),
+        };
         let Some(found) = within(SILENCE_MAX, &path, get).await?? else { return Ok(None) };
         let size_bytes = found.range.end - found.range.start;
         let chunks = match found.payload {
@@ -183,13 +180,26 @@ impl Place {
         let first = seconds_at(FIRST_BYTES_PER_SECOND).min(FIRST_SECONDS_MAX);
         let seconds =
             self.upload_seconds.load(Relaxed).clamp(first, seconds_at(BYTES_PER_SECOND_MIN));
-        let put = || self.untimed.put(&path, bytes.clone().into());
-        let put = self.send((&self.writes, bytes.len()), copies, put);
-        let answer = within(Duration::from_secs(seconds), &path, put).await;
-        if answer.is_err() {
+        let limit = Duration::from_secs(seconds);
+        let put = || {
+            let (place, path, bytes) = (self.clone(), path.clone(), bytes.clone());
+            async move { within(limit, &path, place.untimed.put(&path, bytes.into())).await }
+        };
+        // The copy that loses is left to finish. Broken off as it replaced the winner's object, it
+        // could leave a server such as MinIO with half of each.
+        let detached = || {
+            let ended = tokio::spawn(put());
+            async { Ok(ended.await.map_err(|it| Error::Unavailable(it.to_string()))???) }
+        };
+        let began = Instant::now();
+        let answer = match copies == Copies::Any && self.is_hedged() {
+            true => self.writes.hedge(bytes.len(), LateCopy::Awaited, detached).await,
+            false => put().await.and_then(|answer| Ok(answer?)),
+        };
+        if answer.is_err() && began.elapsed() >= limit {
             self.upload_seconds.fetch_max(2 * seconds, Relaxed);
         }
-        Ok(answer?.map(drop)?)
+        answer.map(drop)
     }
 
     /// The names of what is directly in a folder.
@@ -239,5 +249,21 @@ mod tests {
         }
         assert!(!put(100).await);
         assert_eq!(place.get("a".into(), None).await, Ok(Some(vec![7; 1 << 20].into())));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_write_that_loses_to_its_copy_is_not_broken_off() {
+        let wait = Duration::from_secs(10);
+        let slow = ThrottleConfig { wait_put_per_call: wait, ..ThrottleConfig::default() };
+        let store = Arc::new(ThrottledStore::new(InMemory::new(), slow));
+        let (place, began) = (Arc::new(Place::of(store.clone())), Instant::now());
+        let put = tokio::spawn(place.clone().put("a".into(), vec![7], Copies::Any));
+        tokio::time::sleep(wait / 100).await;
+        store.config_mut(|config| config.wait_put_per_call = Duration::ZERO);
+        put.await.unwrap().unwrap();
+        assert!(began.elapsed() < wait);
+        store.delete(&"a".into()).await.unwrap();
+        tokio::time::sleep(wait).await;
+        assert_eq!(place.get("a".into(), None).await, Ok(Some(vec![7].into())));
     }
 }
