@@ -3,6 +3,8 @@
 **The problem.** The goal is never to be 5 s behind. [On 300 workers](where-the-time-goes.md) the lag reached 4.8 s when calm, 12 and 19 s with a lost zone, and over 80 s when some calls to MinIO got no answer.
 A cut waits for every worker's segment, and then for three more round trips of the keeper's. So the slowest of 600 requests a second sets the lag.
 
+Breaking off the copy that lost [spoiled an object](bugs/r4-broken-off-copy-spoils-an-object.md) at full size, so a write is now left to finish.
+
 ## A request that stalls
 
 A request was given up after 30 s. Now a second copy is sent after four times the usual time for its size, and at least half a second. That covers reads too, since the keeper reads the head before each round.

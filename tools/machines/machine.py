@@ -159,7 +159,7 @@ class Machine:
             return
         variables = self.client_variables()
         command = [plan.program, "bench", *arguments, *plan.bench_flags, "--json"]
-        command += ["--url", variables["LEASEFLOW_URL"], "--archive", f"s3://{BUCKET}/archive"]
+        command += ["--url", variables["LEASEFLOW_URL"]]
         command += ["--store-urls", ",".join(store.url for store in plan.store_nodes())]
         command += ["--part", f"{plan.generators.index(self.host) + 1}/{len(plan.generators)}"]
         self.note(f"{name}: began {' '.join(arguments)}")
