@@ -176,3 +176,37 @@ fn a_cut_that_is_dated_ahead_hides_no_lag_of_a_standby() {
         assert_eq!(progress.standby.latest_ms, Some(latest_ms));
     }
 }
+
+/// Nothing is uploaded for 20 s, then one more tick is, and the archive is stopped. Gives how long after
+/// the start of that outage the gap begins.
+fn start_of_gap_ms(is_late: bool) -> u64 {
+    let mut cluster = Cluster::new(ClusterVersion::NEWEST);
+    cluster.run_for(3000);
+    let Progress { archiving, resolved, .. } = cluster.ask(ArchiveRequest::Resolved);
+    let (timeline, after) = (archiving.unwrap().timeline, resolved.last().unwrap().0);
+    cluster.ask(ArchiveRequest::Restorable { timeline, after, from_ms: 0, earliest_ms: 0 });
+    let (outage_ms, tick) = (cluster.wall_ms, after.next());
+    for _ in 0..200 {
+        cluster.wall_ms += 100;
+        cluster.ask(ArchiveRequest::Status);
+    }
+    for tenure in cluster.meta.view().live().map(|member| member.tenure) {
+        let uploaded = Uploaded { closed: Some(tick), exposed: None };
+        let report = Report { timeline, tenure, tick, uploaded, segments: vec![(tick, is_late)] };
+        cluster.ask(ArchiveRequest::Report(report));
+    }
+    let seen = cluster.ask(ArchiveRequest::Written(timeline, tick)).settings;
+    let stop = ArchiveRequest::Set { setting: None, after: Timeline(0), seen, by: None };
+    cluster.ask(stop).status.gaps[0].from_ms - outage_ms
+}
+
+#[test]
+fn a_gap_begins_where_the_uploads_stopped() {
+    assert!(start_of_gap_ms(false) <= 1000);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_gap_begins_there_though_a_late_segment_put_its_last_cuts_date_off() {
+    assert!(start_of_gap_ms(true) <= 1000, "known issue");
+}
