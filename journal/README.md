@@ -29,6 +29,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [The hottest worker](hottest-worker.md): what limits it on many machines
 - [The whole target](whole-target.md): 300 workers and 2 billion keys in three zones
 - [Where the time goes](where-the-time-goes.md) in that target, phase by phase
+- [The whole target on noisy hosts](whole-target-on-noisy-hosts.md): a restore at full size, four builds side by side, and what still stands in the way
 - [Learned routes](learned-routes.md): skipping the hop
 - [Three zones](zones.md): measuring them, and committing near
 - [Early releases](early-releases.md): a handoff that waits for one commit

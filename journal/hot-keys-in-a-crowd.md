@@ -36,5 +36,5 @@ The first row had `--split-rate 1500` and the archive on. The second had neither
 | Before | 80,000 to 128,000 | 390 to 1,160 | 17,000 to 24,000 | 190 to 290 ms |
 | After | 3,000 to 6,000 | 10 to 200 | 2,100 to 3,500 | 90 to 110 ms |
 
-Neither run recovered from the kill. The second showed cause 6. [The later run](where-the-time-goes.md) has all six mended.
+Neither run recovered from the kill. The second showed cause 6. [Later runs](whole-target-on-noisy-hosts.md), with all six mended, were far worse than the second row, as was that row's own build on their machines.
 Each of the first five has a script and a planted bug, and the sixth has unit tests.

@@ -47,7 +47,7 @@ Each row is one pair of runs, old and then new in each cell. No answer was wrong
 | 16 | Under 1% | 36,231, 43,385 | 1,065 / ∞, 537 / ∞ | 353, 293 | 4.8, 3.9 |
 | 16 | Under 1% | 44,487, 53,158 | 524 / ∞, 232 / ∞ | 306, 243 | 4.4, 3.3 |
 
-So a starved crowd commits 4 to 20% more. **The one pair that kept up had longer waits with the new code.** Its host stole more, and we cannot say how much of the difference that explains. A longer beat must add some, so repeat that pair on a quiet host.
+So a starved crowd commits 4 to 20% more. **The one pair that kept up had longer waits with the new code.** Its host stole more, and we cannot say how much of the difference that explains. A longer beat must add some, so repeat that pair on a quiet host. It is `47ccdbca`, and stays out: [on many machines](whole-target-on-noisy-hosts.md#had-we-made-it-worse) it showed no gain.
 
 A store that is not crowded has no beat. In one pair of 8 s each, six workers at 200,000 a second had a p99 of 9.8 and then 8.6 ms, and [twelve thin ones](one-beat.md#how-it-was-measured) 12.2 and 11.6.
 

@@ -1,5 +1,7 @@
 # Where the time goes
 
+[Later runs](whole-target-on-noisy-hosts.md) follow this one up.
+
 **The questions**, which one machine cannot answer, since a crowd there shares its cores and has no network.
 
 1. With default settings, do 300 workers on 2 billion keys now hold 400,000 settles a second through the loss and return of a zone? **No.** They leave 1.8% unanswered with no fault.
