@@ -51,6 +51,7 @@ impl Quotas {
             return Ok(());
         }
         quota.refused += 1;
+        crate::placement::note("quota");
         let reason = if matches!(classifier, Classifier::ArgumentHash(_)) {
             KEY_IS_FULL
         } else {

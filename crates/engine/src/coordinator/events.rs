@@ -341,7 +341,7 @@ impl Coordinator {
         let mut others: Vec<_> =
             cx.view.live().map(|it| it.tenure).filter(|it| *it != cx.tenure).collect();
         others.sort_by_key(|other| rendezvous_hash(Tenure(cx.now_ms as u32), *other));
-        others.truncate(LOAD_PROBES);
+        others.truncate(if crate::placement::lab(32) { 8 } else { LOAD_PROBES });
         others
     }
 

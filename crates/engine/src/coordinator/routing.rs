@@ -168,7 +168,11 @@ impl Coordinator {
         };
         let run_delay_ms = |jobs| self.scheduler.expected_delay_ms(jobs, now_ms);
         let seat = self.admission.admit(&arrival, run_delay_ms, argument_hash, now_ms);
-        seat.inspect_err(|_| self.cx.stats.count(Counter::Overloaded))
+        seat.inspect_err(|why| {
+            let remote = hottest.is_some_and(|it| it.home != self.cx.tenure);
+            crate::placement::note(&format!("{}{why}", if remote { "R:" } else { "L:" }));
+            self.cx.stats.count(Counter::Overloaded)
+        })
     }
 
     /// Routes a job again. If it has turned out to have a hot key, it moves to that key's flow.

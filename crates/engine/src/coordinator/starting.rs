@@ -92,6 +92,7 @@ impl Coordinator {
 
     fn refuse_queued(&mut self, id: JobId, reason: &str) {
         if is_queued(&self.jobs, id) {
+            crate::placement::note(&format!("Q:{reason}"));
             self.cx.stats.count(Counter::Overloaded);
             self.give_up(id, Code::Overloaded, reason);
         }

@@ -26,8 +26,19 @@ pub(crate) struct Load {
     is_unfit: bool,
 }
 
+pub(crate) fn lab(bit: u32) -> bool {
+    static BITS: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("LF_LAB").ok().and_then(|it| it.parse().ok()).unwrap_or(0));
+    *BITS & bit != 0
+}
+pub(crate) static REASONS: std::sync::Mutex<BTreeMap<String, u64>> = std::sync::Mutex::new(BTreeMap::new());
+pub(crate) fn note(reason: &str) {
+    *REASONS.lock().unwrap().entry(reason.chars().take(22).collect()).or_default() += 1;
+}
+
 #[derive(Default)]
 pub(crate) struct Loads {
+    was_full: bool,
+    pub(super) full_reviews: u32,
     /// Since the last review, with the sum of their waits for an executor.
     runs: u64,
     waited_ms: u64,
@@ -50,7 +61,8 @@ impl Loads {
 
     /// Whether so many runs a second are more than one worker should have.
     pub(super) fn is_crowd(&self, rate: f32) -> bool {
-        let is_enough = |min| min == 0 || rate >= self.usual_runs_per_second.max(min as f32);
+        let floor = |min| if lab(2) && self.full_reviews >= 2 { (min as f32).min(500.0) } else { min as f32 };
+        let is_enough = |min| min == 0 || rate >= self.usual_runs_per_second.max(floor(min));
         self.split_runs_per_second_min.is_some_and(is_enough)
     }
 
@@ -67,6 +79,7 @@ impl Loads {
 
     /// Notes that work is being turned away. That keeps waits short, but leaves no room for more.
     pub(crate) fn record_full(&mut self, now_ms: u64) {
+        self.was_full = true;
         self.busy_until_ms = self.busy_until_ms.max(now_ms + NEWS_MS_MAX);
     }
 
@@ -82,8 +95,10 @@ impl Loads {
     pub(super) fn review(&mut self, elapsed_ms: u64, has_ended: impl Fn(Tenure) -> bool) {
         let (runs, waited_ms) = (mem::take(&mut self.runs) as f32, mem::take(&mut self.waited_ms));
         self.runs_per_second = runs * 1000.0 / elapsed_ms as f32;
+        self.full_reviews = if mem::take(&mut self.was_full) { self.full_reviews + 1 } else { 0 };
         let is_busy = waited_ms as f32 >= BUSY_WAIT_MS * runs.max(1.0)
-            || self.has_spread_out && self.is_crowd(EVEN_SHARE * self.runs_per_second);
+            || lab(1) && self.full_reviews > 0
+            || (self.has_spread_out || lab(8)) && self.is_crowd(EVEN_SHARE * self.runs_per_second);
         self.busy_reviews = if is_busy { self.busy_reviews.saturating_add(1) } else { 0 };
         self.others.retain(|tenure, _| !has_ended(*tenure));
         // One that is leaving says that it has no end of them.
@@ -133,6 +148,22 @@ impl Loads {
                 && load.runs_per_second as f32 + rate <= EVEN_SHARE * (self.runs_per_second - rate)
         };
         self.others.iter().filter(|(_, news)| can_take(news)).map(|(tenure, _)| *tenure).collect()
+    }
+
+    pub(super) fn is_weak(&self) -> bool {
+        lab(4) && self.runs_per_second < 5000.0
+    }
+
+    pub(super) fn idlest(&self, now_ms: u64) -> Option<Tenure> {
+        self.others.iter().filter(|(_, (load, heard_ms))| !load.is_busy && !load.is_unfit && now_ms < heard_ms + NEWS_MS_MAX && 2.0 * (load.runs_per_second as f32) < self.runs_per_second).min_by_key(|it| it.1.0.runs_per_second).map(|it| *it.0)
+    }
+
+    pub(super) fn debug(&self, now_ms: u64) -> Option<String> {
+        let reasons = mem::take(&mut *REASONS.lock().unwrap());
+        (reasons.values().sum::<u64>() > 20 || self.runs_per_second > 3500.0).then(|| {
+            let fresh = self.others.values().filter(|it| now_ms < it.1 + NEWS_MS_MAX);
+            format!("runs={:.0} usual={:.0} full={} busy={} so={} fresh={} free={} takers={} {reasons:?}", self.runs_per_second, self.usual_runs_per_second, self.full_reviews, self.busy_reviews, self.has_spread_out as u8, fresh.clone().count(), fresh.filter(|it| !it.0.is_busy).count(), self.takers(200.0, now_ms).len())
+        })
     }
 
     pub(super) fn runs_per_second_at(&self, worker: Tenure) -> Option<u32> {

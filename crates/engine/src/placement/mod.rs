@@ -23,6 +23,6 @@ mod usage;
 
 pub(crate) use self::directory::{Disposition, HottestKey, Notice, Placement};
 pub(crate) use self::heat::Heat;
-pub(crate) use self::load::Load;
+pub(crate) use self::load::{Load, lab, note};
 pub(crate) use self::retention::Role;
 pub(crate) use self::usage::{Reason, Terms, Usage, Weight};

@@ -66,6 +66,15 @@ impl Placement {
         } else if config.rebalances {
             self.invite(now_ms, config, view, health);
         }
+        if let Some(line) = self.loads.debug(now_ms) {
+            let mut top: Vec<_> = self.residents.iter().collect();
+            top.sort_by(|a, b| b.1.usage.uses_per_second().total_cmp(&a.1.usage.uses_per_second()));
+            let flag = |on: bool, name: &'static str| if on { name } else { "" };
+            let keys: Vec<_> = top.iter().take(4).map(|(key, it)| format!("{}:{:.0}/w{:.1}/l{:.0}/{}s/{:?}/{}{}{}{}{}{}{}{}", key.name().chars().take(9).collect::<String>(), it.usage.uses_per_second(), it.usage.spread(), it.usage.loans(), (now_ms - it.since_ms) / 1000, it.reason, flag(it.usage.is_split(), "S"), flag(it.usage.is_spread_out, "O"), flag(it.is_dense(), "D"), flag(it.is_coupled(), "C"), flag(it.usage.is_hottest(), "H"), flag(it.invited.is_some(), "I"), flag(it.is_shed, "X"), flag(it.usage.may_be_astray, "A"))).collect();
+            let escrow = self.escrows.values().map(|it| it.heat.uses_per_second(now_ms)).fold(0.0, f32::max);
+            let unix = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
+            eprintln!("LAB {unix:.1} {} {line} n={} esc={escrow:.0} {}", config.profile.name, top.len(), keys.join(" "));
+        }
         self.review_strays(config, view);
         Some(self.routes_to_send().chain(self.reminders(view)).collect())
     }
@@ -173,12 +182,12 @@ impl Placement {
                 |it: &Tenure| !view.has_ended(*it) && self.loads.welcomes(*it, is_coupled);
             resident.invited = resident.usage.favourite(self.tenure).filter(welcomes);
             // The hottest key would only overload somebody else. It is the others that make way.
-            if resident.invited.is_none() && rank > 0 && !is_coupled && self.loads.seeks_relief() {
+            if resident.invited.is_none() && rank > 0 && (!is_coupled || super::load::lab(16)) && self.loads.seeks_relief() {
                 let takers = self.loads.takers(rate, now_ms);
                 let stranger =
                     takers.get(key.stable_hash() as usize % takers.len().max(1)).copied();
                 // Those that send it work are likely to have escrows already.
-                let idlest = takers.iter().filter(|_| self.loads.has_spread_out).min_by_key(|it| {
+                let idlest = takers.iter().filter(|_| self.loads.has_spread_out || super::load::lab(1)).min_by_key(|it| {
                     (resident.usage.uses_at(**it) == 0.0, self.loads.runs_per_second_at(**it))
                 });
                 if let Some(taker) =
@@ -187,6 +196,10 @@ impl Placement {
                     (resident.invited, resident.is_shed) = (Some(taker), true);
                     self.loads.busy_until_ms = now_ms + SHED_MEMORY_MS;
                 }
+            }
+            if resident.invited.is_none() && rank == 0 && self.loads.is_weak() && u64::from(self.loads.full_reviews) * REVIEW_INTERVAL_MS >= resident.usage.patience_ms() && let Some(taker) = self.loads.idlest(now_ms) {
+                (resident.invited, resident.is_shed) = (Some(taker), true);
+                self.loads.busy_until_ms = now_ms + SHED_MEMORY_MS;
             }
             if let Some(taker) = resident.invited {
                 self.loads.record_move(taker, rate);
