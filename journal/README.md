@@ -119,7 +119,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [A failover that opens no connection](standing-connections.md): streams on a standing connection, against spare connections
 - [Beats and gateways](gateways.md): how 300 thin workers stopped calling every store node
 - [One beat](one-beat.md), on the wall clock: where a thin worker's settle waits
-- [Packets](packets.md): what a crowd sends, and a trial of a beat that follows congestion
+- [Packets](packets.md): what a crowd sends, and a beat that follows congestion
 
 **What users hold**
 

@@ -26,16 +26,13 @@ The second is arithmetic for 300 workers and 30 nodes. It comes to 1.26 million 
 
 ## What changed
 
+- **[The beat doubles while packets queue](../crates/store/src/health/detector/congestion.rs)** for longer than a beat. Turns, appends, entries and a gateway's writes follow it, as does its wait for stragglers. [An earlier run](gateways.md#the-rivals) had shown that tunnels want a longer beat than a fast network does.
+  Each process decides alone, so no message changed. The old rule even shortened the beat when a zone's workers were lost.
 - **Gateways avoid the nodes that lead journals.** A plain node sent 8,000 packets a second, a journal's leader 15,000, and a gateway 17,000 to 31,000. We take the last for nodes that were both. Not timed.
 - **A poll no longer reads the first departed key of every group.** That one cache miss was 2.5% of a thin worker's samples. Not timed alone.
 - **A store node's `--threads` and `--cache-mib` follow its machine.** On 6 cores and 24 GiB they are 4 and about 9,800, where we had guessed 4 and 10,240.
 
-## A beat that follows congestion
-
-This is built, and **is not in the tree**: the timings below are mixed, and it has not been tested with the latest changes to failover. It is the commit "store: a crowd's beat doubles while its packets queue".
-
-Each process doubles its call interval, up to 8 ms, while its probes queue for longer than a beat. Turns, appends, entries and a gateway's writes follow it. [An earlier run](gateways.md#the-rivals) had shown that tunnels want a longer beat than a fast network does.
-Today's rule even shortens the beat when a zone's workers are lost. "New" below has this and the changes above.
+## Old against new
 
 One 32-thread virtual machine, secured, with data in memory: 48 workers and 15 store nodes with 60 record groups and `--call-interval-ms 3`, offered 64,000 a second for 10 s. It has no network, so we made queues by taking cores away.
 Each row is one pair of runs, old and then new in each cell. No answer was wrong, and the books were not read.

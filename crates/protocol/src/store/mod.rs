@@ -52,6 +52,7 @@ pub trait Store: Send + Sync + 'static {
     }
 
     /// How long a worker should gather small calls for, because so many others are calling too.
+    /// It is longer while packets queue.
     fn call_interval_ms(&self) -> u64 {
         0
     }

@@ -215,7 +215,7 @@ impl Store for Client {
     }
 
     fn call_interval_ms(&self) -> u64 {
-        self.directory.detector.call_interval_ms()
+        self.directory.detector.paced_interval_ms()
     }
 
     fn progress(&self) -> u64 {

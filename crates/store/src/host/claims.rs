@@ -25,7 +25,8 @@ use crate::net::{ClaimCall, Connection, Notice, PATIENCE_MAX};
 
 /// A connection is not read while so many of its keys are unanswered.
 const KEYS_AT_ONCE_MAX: usize = 2048;
-/// The longest that an outcome waits for the rest of its batch.
+/// How long an outcome waits for the rest of its batch. On a long beat it waits half a call
+/// interval, since a worker reads only that often.
 const STRAGGLER_WAIT: Duration = Duration::from_millis(1);
 const FLUSH_BYTES: usize = 256 << 10;
 const WRITE_STALL_MAX: Duration = Duration::from_secs(10);
@@ -52,7 +53,9 @@ pub(crate) async fn serve(host: &Host, client: Connection) -> io::Result<()> {
                 }
                 if !is_due && writer.queued_bytes() < FLUSH_BYTES {
                     if !is_holding {
-                        straggling.as_mut().reset(Instant::now() + STRAGGLER_WAIT);
+                        let turn_ms = host.context().directory.detector.paced_interval_ms() / 2;
+                        let wait = STRAGGLER_WAIT.max(Duration::from_millis(turn_ms));
+                        straggling.as_mut().reset(Instant::now() + wait);
                     }
                     continue;
                 }

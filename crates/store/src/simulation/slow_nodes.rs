@@ -164,3 +164,28 @@ fn a_gateway_does_not_hold_a_batchs_replies_for_one_slow_leader() {
     assert!(world.metrics.claims_forwarded.get() >= 20);
     assert!(waited.get() / 20 < Duration::from_millis(7), "{:?}", waited.get() / 20);
 }
+
+#[test]
+fn a_crowd_calls_less_often_while_all_its_links_are_congested() {
+    bad_links::enable(0);
+    let mut world = World::new(0, SHAPE, 1 << 20);
+    world.run_until("settled", |world| world.is_ready() && leads_all(world, 0));
+    add_crowd(&mut world, 1);
+    let interval_ms = Rc::new(Cell::new(0));
+    let seen = interval_ms.clone();
+    world.add_client(async move |client| {
+        for number in 0.. {
+            claim(&client, Shard(0), number).await.unwrap();
+            seen.set(client.call_interval_ms());
+        }
+    });
+    world.run_for(2000);
+    let (calm_ms, before, everyone) = (interval_ms.get(), terms(&world), 0..world.names.len());
+    assert!((1..8).contains(&calm_ms), "{calm_ms}");
+    (0..3).for_each(|node| harm_links(&world, node, everyone.clone(), Harm::Takes(10)));
+    world.run_until("paced its claims", |_| interval_ms.get() == 8);
+    world.run_for(2000);
+    bad_links::heal();
+    world.run_until("quickened again", |_| interval_ms.get() <= calm_ms);
+    assert_eq!(terms(&world), before);
+}

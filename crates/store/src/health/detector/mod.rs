@@ -13,9 +13,11 @@
 //!
 //! Probes also let a node count its clients. The larger the [`crowd`], the longer the
 //! *call interval* that it asks of them, so that its calls a second stay bounded, as in RTCP.
-//! And their answers carry the [`clocks`] from which the store takes its time.
+//! Their round trips show [`congestion`], which lengthens it. And their answers carry the [`clocks`]
+//! from which the store takes its time.
 
 mod clocks;
+mod congestion;
 mod crossings;
 pub(crate) mod crowd;
 mod outliers;
@@ -32,6 +34,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use self::clocks::Clocks;
+use self::congestion::Congestion;
 pub(crate) use self::crossings::Crossings;
 use self::outliers::{Lag, WIDE_MARGIN, WINDOW};
 use super::reach::Reach;
@@ -67,6 +70,7 @@ pub struct Detector {
     state: Mutex<State>,
     connections: AtomicU64,
     call_interval_ms: AtomicU64,
+    paced_interval_ms: AtomicU64,
     first_pause: OnceLock<Instant>,
 }
 
@@ -78,6 +82,7 @@ struct State {
     /// At a node: the connections on which clients probe it. A crowd is no smaller for being late.
     clients: BTreeSet<u64>,
     clocks: Clocks,
+    congestion: Congestion,
     fixed_call_interval_ms: Option<u64>,
     /// At a client: when it was last seen to run, and from when it may dial.
     running: Option<(Instant, Instant)>,
@@ -178,6 +183,11 @@ impl Detector {
         self.call_interval_ms.load(Ordering::Relaxed)
     }
 
+    /// The one that this process's calls keep to: that, or a multiple while there is [`congestion`].
+    pub(crate) fn paced_interval_ms(&self) -> u64 {
+        self.paced_interval_ms.load(Ordering::Relaxed)
+    }
+
     fn end_round(&self, is_node: bool) {
         let mut state = self.lock();
         state.opinions.retain(|_, opinion| opinion.heard_at.elapsed() < OPINION_LIFETIME);
@@ -188,7 +198,9 @@ impl Detector {
             state.turn_to_dial(self.call_interval_ms());
         }
         state.clocks.step(Instant::now());
-        self.call_interval_ms.store(state.call_interval_ms(), Ordering::Relaxed);
+        let asked_ms = state.call_interval_ms();
+        self.call_interval_ms.store(asked_ms, Ordering::Relaxed);
+        self.paced_interval_ms.store(state.pace(asked_ms), Ordering::Relaxed);
     }
 
     /// The store's time, at one of `nodes` nodes whose own clock reads `own_ms`.

@@ -268,7 +268,7 @@ impl End {
     /// Only a gateway's links wait.
     async fn await_company(&self) -> Option<()> {
         let due = self.router.upgrade()?.links.state.lock().write_due?;
-        let interval = Duration::from_millis(self.directory.detector.call_interval_ms());
+        let interval = Duration::from_millis(self.directory.detector.paced_interval_ms());
         sleep(due.saturating_duration_since(Instant::now() + interval).max(NEXT_TICK)).await;
         let router = self.router.upgrade()?;
         let write_due = &mut router.links.state.lock().write_due;
