@@ -6,6 +6,7 @@
 //!
 //! - the engine, with the workflows, while its work and the network's would fill most of one thread;
 //! - the workflows to the executors, while that thread is as full, and they are much of its work;
+//! - light workflows too, once the engine's own thread stays nearly full;
 //! - clients' connections too, while they alone would fill half of one;
 //! - the engine, and a stage whose user code has stalled its thread, for 200 times the stall.
 //!
@@ -40,8 +41,12 @@ const INLINE_CORES_MAX: f32 = 0.5;
 const INLINE_MEMORY: Duration = Duration::from_millis(400);
 const ENGINE_CORES_MAX: f32 = 0.65;
 const INTAKE_CORES_MAX: f32 = 0.5;
+/// Beside the engine's own work, runs that take this share are worth a thread as soon as it is busy.
+const HEAVY_SHARE: f32 = 0.75;
+/// From this mean load on the engine's thread, waits grow sharply, and any relief is worth its CPU.
+const FULL_CORES: f32 = 0.75;
 /// Handing runs over adds about this share to the engine's own work, so lighter ones stay with it.
-const HANDOVER_SHARE: f32 = 0.75;
+const HANDOVER_SHARE: f32 = 0.1;
 const BUSY_HOLD: Duration = Duration::from_secs(1);
 /// Work that can be divided gives the network its thread back after this long.
 pub(crate) const TIME_SLICE: Duration = Duration::from_millis(1);
@@ -145,7 +150,9 @@ struct Policy {
     until: [Instant; 3],
     window_began: Instant,
     window_work: [Duration; 3],
+    /// Of all stages, and of the engine with its runs, wherever those are.
     mean_cores: f32,
+    mean_engine_cores: f32,
 }
 
 impl Policy {
@@ -155,6 +162,7 @@ impl Policy {
             window_began: now,
             window_work: Default::default(),
             mean_cores: 0.0,
+            mean_engine_cores: 0.0,
         }
     }
 
@@ -170,12 +178,14 @@ impl Policy {
         if window >= WINDOW {
             let [engine, intake, runs] = self.window_work.map(|work| work.div_duration_f32(window));
             let cores = engine + intake + runs;
-            self.mean_cores +=
-                (cores - self.mean_cores) * window.div_duration_f32(INLINE_MEMORY).min(1.0);
+            let weight = window.div_duration_f32(INLINE_MEMORY).min(1.0);
+            self.mean_cores += (cores - self.mean_cores) * weight;
+            self.mean_engine_cores += (engine + runs - self.mean_engine_cores) * weight;
             let are_busy = [
                 cores > ENGINE_CORES_MAX || self.mean_cores > INLINE_CORES_MAX,
                 intake > INTAKE_CORES_MAX,
-                engine + runs > ENGINE_CORES_MAX && runs > HANDOVER_SHARE * engine,
+                engine + runs > ENGINE_CORES_MAX && runs > HEAVY_SHARE * engine
+                    || self.mean_engine_cores > FULL_CORES && runs > HANDOVER_SHARE * engine,
             ];
             for (until, _) in self.until.iter_mut().zip(are_busy).filter(|(_, is_busy)| *is_busy) {
                 *until = (now + BUSY_HOLD).max(*until);
@@ -214,7 +224,7 @@ mod tests {
     }
 
     #[test]
-    fn runs_leave_a_full_engines_thread_only_if_they_cost_more_than_handing_them_over() {
+    fn only_heavy_runs_leave_a_busy_engines_thread_at_once() {
         let leave = |engine: f32, runs: f32| {
             let began = Instant::now();
             let (mut policy, now) = (Policy::new(began), began + WINDOW);
@@ -223,6 +233,26 @@ mod tests {
             now < policy.until[Stage::Runs as usize]
         };
         assert_eq!([leave(0.7, 0.25), leave(0.2, 0.4), leave(0.3, 0.6)], [false, false, true]);
+    }
+
+    #[test]
+    fn light_runs_leave_only_a_thread_that_stays_nearly_full_and_then_come_back() {
+        let mut now = Instant::now();
+        let mut policy = Policy::new(now);
+        let mut are_away_after = |windows: usize, engine: f32, runs: f32| {
+            for _ in 0..windows {
+                policy.record(now, Stage::Runs, WINDOW.mul_f32(runs), false);
+                now += WINDOW;
+                policy.record(now, Stage::Engine, WINDOW.mul_f32(engine), false);
+            }
+            now < policy.until[Stage::Runs as usize]
+        };
+        assert!(!are_away_after(100, 0.5, 0.15));
+        assert!(!are_away_after(2, 0.75, 0.25), "a short burst is worked off where it is");
+        assert!(are_away_after(10, 0.75, 0.25));
+        assert!(are_away_after(200, 0.6, 0.25), "the thread has room only since they are away");
+        assert!(!are_away_after(100, 0.5, 0.15));
+        assert!(!are_away_after(100, 0.95, 0.05), "handing those over would cost more");
     }
 
     #[tokio::test]
