@@ -240,3 +240,11 @@ fn clusters_with_one_tiny_append_in_flight_make_progress() {
         }
     }
 }
+
+/// Few seeds are ready to split a value before their timeline's first cut. These two were.
+#[test]
+fn no_value_is_split_before_the_first_cut() {
+    for seed in [375, 663] {
+        simulate_with_archive(seed).unwrap_or_else(|it| panic!("seed {seed}: {it}"));
+    }
+}
