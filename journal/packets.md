@@ -32,7 +32,7 @@ The second is arithmetic for 300 workers and 30 nodes. It comes to 1.26 million 
 
 ## A beat that follows congestion
 
-This is built, and **is not in the tree**: the timings below are mixed, and it has not been tested with the latest changes to failover. It is the commit "store: a crowd's beat doubles while its packets queue".
+This is built, and **is not in the tree**: the timings below are mixed, and it has not been tested with the latest changes to failover. It is `47ccdbca`.
 
 Each process doubles its call interval, up to 8 ms, while its probes queue for longer than a beat. Turns, appends, entries and a gateway's writes follow it. [An earlier run](gateways.md#the-rivals) had shown that tunnels want a longer beat than a fast network does.
 Today's rule even shortens the beat when a zone's workers are lost. "New" below has this and the changes above.
@@ -47,7 +47,7 @@ Each row is one pair of runs, old and then new in each cell. No answer was wrong
 | 16 | Under 1% | 36,231, 43,385 | 1,065 / ∞, 537 / ∞ | 353, 293 | 4.8, 3.9 |
 | 16 | Under 1% | 44,487, 53,158 | 524 / ∞, 232 / ∞ | 306, 243 | 4.4, 3.3 |
 
-So a starved crowd commits 4 to 20% more. **The one pair that kept up had longer waits with the new code.** Its host stole more, and we cannot say how much of the difference that explains. A longer beat must add some, so repeat that pair on a quiet host. It is `47ccdbca`, and stays out: [on many machines](whole-target-on-noisy-hosts.md#had-we-made-it-worse) it showed no gain.
+So a starved crowd commits 4 to 20% more. **The one pair that kept up had longer waits with the new code.** Its host stole more, and we cannot say how much of the difference that explains. A longer beat must add some, so repeat that pair on a quiet host. [On many machines](whole-target-on-noisy-hosts.md#had-we-made-it-worse) it showed no gain.
 
 A store that is not crowded has no beat. In one pair of 8 s each, six workers at 200,000 a second had a p99 of 9.8 and then 8.6 ms, and [twelve thin ones](one-beat.md#how-it-was-measured) 12.2 and 11.6.
 
