@@ -1,13 +1,22 @@
 # The latest check of every promise
 
 The verdicts on [the list of promises](../docs/promise-list.md), from [`tools/promise-check`](../tools/promise-check/README.md).
-Every node was its own process, on one machine, at `638abec9`. The load average was 25 to 200 on 32 cores, and two or three parts ran at once.
+Every node was its own process, on one machine, at `df8db358`, which has the last change to the product. Five parts ran at once, beside other tests.
 
-**Of 60 parts, 59 held, and `faults:clocks` failed by a fault of its checker.** `bench`, `tests` and the two probes of old formats were not run, so most rows below are `not checked`: they name only the project's own tests, which `make test` runs.
-At `12e09c44` the 34 probes, `faults:five-replicas`, `faults:many-workers` and `faults:more-nodes` were run again, and held.
-The whole run before this one was at `0c3efaf`, and this page's history has it.
+**All 60 parts held.** `bench`, `tests` and the two probes of old formats were not run, so most rows below are `not checked`: they name only the project's own tests, which `make test` runs.
+At `638abec9`, 59 had held, and `faults:clocks` had failed by a fault of its checker.
 
-## The failure of `faults:clocks`
+## Other checks of that program
+
+| Check | Verdict |
+|---|---|
+| An independent record, with a checker of its own: 881,292 requests under 172 faults | The five promises held. Aimed trials found [a gap that is dated too late](bugs/r4-gap-begins-too-late.md), and a gap made by a worker that was only fenced. Both are known issues. |
+| Fresh seeds of the engine's simulator: 1,000, and 600 with the archive | All passed |
+| Fresh seeds of the store's: 100 for each of its 15 seeded tests | All passed |
+| `make planted`, at `6c00adbd` | **Stopped about half way**, to free the machine. 264 checks caught their bugs, some under a load at which a check may fail by itself. `split-before-the-first-cut` was missed, and now has two seeds that catch it. |
+| The tests of `verify`, at `25e4cd79` and a load of 300 to 400 | **11 of 30 failed**, by time-outs. One called 32 events lost, and all 32 were in their topic when its store was started again. With less load, all 30 passed, twice. |
+
+## The earlier failure of `faults:clocks`
 
 `leaseflow verify` found 29 keys "overdue" in a run in which one worker's clock had been an hour ahead. It took `tx.now` for the time. But [one clock ends no key's life](../docs/reference/events.md#the-stores-time), so that worker was right to show them.
 The report gives two of the 29. Less the hour, they were seen 176 and 61 ms before their deadlines. The simulator has always taken the earlier of `tx.now` and the store's time.
@@ -20,7 +29,6 @@ Since `826dbf27`, a job that is dated after its own answer is judged by when it 
 | `638abec9` with the mended checker | Only wrong clocks, for 120 s, with workers set ahead 12 times | held |
 | The same | The failed run's seed, 607623, with 48 faults. No worker was set ahead, since the seed does not choose offsets. | held |
 
-The 13 rows that name this part stay `BROKEN` below, since a failure stays until the program changes.
 A false alarm is still possible if a clock is ahead by less than an answer is delayed. Its `now_ms` is then past the deadline by no more than that clock's error.
 
 ## Earlier checks
@@ -34,91 +42,90 @@ in 225 faults and 2.3 million commits, secured, on both stores. It covered the f
 
 | Part | Commit | Seconds | Verdict | Seen |
 |---|---|---|---|---|
-| `faults:clocks` | `638abec9` | 273 | BROKEN | the five promises |
-| `faults:clocks --kinds wrong_clock --hold 3 --seconds 60` | `638abec9` | 69 | BROKEN | the five promises |
-| `faults:credentials` | `638abec9` | 159 | held | kept    5. delays end, and aborts have no effects |
-| `faults:delays` | `638abec9` | 321 | held | 43 faults; 90,018 jobs; recoveries within 6 s; store nodes within 372 MiB |
-| `faults:disks` | `638abec9` | 298 | held | 25 faults; 174,945 jobs; recoveries within 6 s; store nodes within 394 MiB |
-| `faults:endure` | `638abec9` | 321 | held | 30 faults; 170,991 jobs; recoveries within 3 s; store nodes within 318 MiB |
-| `faults:far-apart` | `638abec9` | 384 | held | 32 faults; 35,575 jobs; recoveries within 21 s; store nodes within 187 MiB |
-| `faults:five-replicas` | `638abec9` | 308 | held | 45 faults; 197,432 jobs; recoveries within 6 s; store nodes within 499 MiB |
-| `faults:long-pauses` | `638abec9` | 304 | held | 12 faults; 143,686 jobs; recoveries within 2 s; store nodes within 278 MiB |
-| `faults:many-workers` | `638abec9` | 313 | held | 40 faults; 88,508 jobs; recoveries within 8 s; store nodes within 339 MiB |
-| `faults:more-nodes` | `638abec9` | 329 | held | 54 faults; 180,797 jobs; recoveries within 8 s; store nodes within 298 MiB |
-| `faults:reshaping` | `638abec9` | 327 | held | 44 faults; 171,930 jobs; recoveries within 9 s; store nodes within 514 MiB |
-| `faults:restless` | `638abec9` | 537 | held | 203 faults; 201,485 jobs; every forgery caught; recoveries within 6 s; store nodes within 485 MiB |
-| `faults:shortages` | `638abec9` | 328 | held | 35 faults; 175,495 jobs; recoveries within 11 s; store nodes within 306 MiB |
-| `faults:witnesses` | `638abec9` | 326 | held | 14 faults; 170,617 jobs; recoveries within 10 s; store nodes within 333 MiB |
-| `postgres:deposed` | `638abec9` | 83 | held | kept    5. delays end, and aborts have no effects |
-| `postgres:outside` | `638abec9` | 306 | held | 29 faults; 274,480 jobs |
-| `postgres:shards` | `638abec9` | 261 | held | 29 faults; 103,707 jobs |
-| `postgres:tokens` | `638abec9` | 106 | held | kept    5. delays end, and aborts have no effects |
-| `postgres:verify` | `638abec9` | 416 | held | kept    5. delays end, and aborts have no effects |
-| `power:dev` | `638abec9` | 89 | held | 33 cuts; 22,710 commits; 123,029 keys; nothing set aside |
-| `power:five-replicas` | `638abec9` | 109 | held | 20 cuts; 2,164 commits; 103,696 keys; nothing set aside |
-| `power:moves` | `638abec9` | 112 | held | 19 cuts; 15 `stores` commands; 4,375 commits; 122,162 keys; nothing set aside |
-| `power:one-replica` | `638abec9` | 87 | held | 33 cuts; 14,969 commits; 123,029 keys; nothing set aside |
-| `power:three-replicas` | `638abec9` | 97 | held | 19 cuts; 2,720 commits; 121,761 keys; nothing set aside |
-| `probe:access` | `638abec9` | 30 | held | 716 expectations |
-| `probe:bad-input` | `638abec9` | 29 | held | 573 expectations |
-| `probe:certificates` | `638abec9` | 13 | held | 8 expectations |
-| `probe:clocks` | `638abec9` | 29 | held | 15 expectations |
-| `probe:cuts` | `638abec9` | 13 | held | 2 expectations |
-| `probe:deleted-keys` | `638abec9` | 9 | held | 1 expectations |
-| `probe:deploys` | `638abec9` | 14 | held | 12 expectations |
-| `probe:descriptors` | `638abec9` | 10 | held | 6 expectations |
-| `probe:dev` | `638abec9` | 3 | held | 4 expectations |
-| `probe:each` | `638abec9` | 8 | held | 2 expectations |
-| `probe:event-leases` | `638abec9` | 44 | held | 3 expectations |
-| `probe:failovers` | `638abec9` | 74 | held | 4 expectations |
-| `probe:folders` | `638abec9` | 5 | held | 13 expectations |
-| `probe:forgotten-ids` | `638abec9` | 7 | held | 1 expectations |
-| `probe:frozen-watch` | `638abec9` | 12 | held | 2 expectations |
-| `probe:giving-up` | `638abec9` | 21 | held | 5 expectations |
-| `probe:ids` | `638abec9` | 1 | held | 36 expectations |
-| `probe:imports` | `638abec9` | 12 | held | 13 expectations |
-| `probe:leases` | `638abec9` | 46 | held | 1 expectations |
-| `probe:limits` | `638abec9` | 3 | held | 39 expectations |
-| `probe:listing` | `638abec9` | 52 | held | 384 expectations |
-| `probe:memory` | `638abec9` | 10 | held | 2 expectations |
-| `probe:no-majority` | `638abec9` | 14 | held | 68 expectations |
-| `probe:overload` | `638abec9` | 23 | held | 6 expectations |
-| `probe:ping-pong` | `638abec9` | 33 | held | 6 expectations |
-| `probe:reporting` | `638abec9` | 24 | held | 7 expectations |
-| `probe:restores` | `638abec9` | 18 | held | 31 expectations |
-| `probe:revocations` | `638abec9` | 4 | held | 2 expectations |
-| `probe:routes` | `638abec9` | 5 | held | 6 expectations |
-| `probe:sdks` | `638abec9` | 48 | held | 3 expectations |
-| `probe:slow-follower` | `638abec9` | 2 | held | 1 expectations |
-| `probe:stopping` | `638abec9` | 4 | held | 4 expectations |
-| `probe:syncs` | `638abec9` | 13 | held | 4 expectations |
-| `probe:values` | `638abec9` | 6 | held | 92 expectations |
-| `sabotage:no-sync` | `638abec9` | 9 | held | caught, as it must be: after cut 6 (all, flush 4 after MANIFEST-, keeping 0%): client 0's step 324 followed a commit: 200 {'status': 'committed', 'result': 323} |
-| `sabotage:old-disks` | `638abec9` | 178 | held | caught, as it must be: 1 commits survive, 2 strict serializability, 3 no stale writes, 4 at most once, 5 aborts have no effects, backups and exports, dead letters, events and timers |
+| `faults:clocks` | `df8db358` | 261 | held | 53 faults; recoveries within 2 s; store nodes within 281 MiB |
+| `faults:credentials` | `df8db358` | 136 | held | kept    5. delays end, and aborts have no effects |
+| `faults:delays` | `df8db358` | 302 | held | 46 faults; 96,068 jobs; recoveries within 6 s; store nodes within 384 MiB |
+| `faults:disks` | `df8db358` | 310 | held | 30 faults; 187,477 jobs; recoveries within 5 s; store nodes within 444 MiB |
+| `faults:endure` | `df8db358` | 293 | held | 36 faults; 190,455 jobs; recoveries within 4 s; store nodes within 350 MiB |
+| `faults:far-apart` | `df8db358` | 378 | held | 23 faults; 28,356 jobs; recoveries within 42 s; store nodes within 226 MiB |
+| `faults:five-replicas` | `df8db358` | 316 | held | 41 faults; 146,233 jobs; recoveries within 16 s; store nodes within 626 MiB |
+| `faults:long-pauses` | `df8db358` | 299 | held | 10 faults; 188,815 jobs; recoveries within 3 s; store nodes within 362 MiB |
+| `faults:many-workers` | `df8db358` | 309 | held | 49 faults; 101,168 jobs; recoveries within 4 s; store nodes within 294 MiB |
+| `faults:more-nodes` | `df8db358` | 298 | held | 45 faults; 161,562 jobs; recoveries within 4 s; store nodes within 274 MiB |
+| `faults:reshaping` | `df8db358` | 316 | held | 46 faults; 168,756 jobs; recoveries within 5 s; store nodes within 403 MiB |
+| `faults:restless` | `df8db358` | 503 | held | 180 faults; 152,618 jobs; every forgery caught; recoveries within 7 s; store nodes within 358 MiB |
+| `faults:shortages` | `df8db358` | 313 | held | 41 faults; 175,419 jobs; recoveries within 10 s; store nodes within 324 MiB |
+| `faults:witnesses` | `df8db358` | 328 | held | 15 faults; 184,082 jobs; recoveries within 13 s; store nodes within 324 MiB |
+| `postgres:deposed` | `df8db358` | 78 | held | kept    5. delays end, and aborts have no effects |
+| `postgres:outside` | `df8db358` | 279 | held | 36 faults; 319,096 jobs |
+| `postgres:shards` | `df8db358` | 239 | held | 33 faults; 134,200 jobs |
+| `postgres:tokens` | `df8db358` | 85 | held | kept    5. delays end, and aborts have no effects |
+| `postgres:verify` | `df8db358` | 413 | held | kept    5. delays end, and aborts have no effects |
+| `power:dev` | `df8db358` | 90 | held | 30 cuts; 27,494 commits; 123,029 keys; nothing set aside |
+| `power:five-replicas` | `df8db358` | 97 | held | 25 cuts; 4,785 commits; 122,245 keys; nothing set aside |
+| `power:moves` | `df8db358` | 97 | held | 26 cuts; 15 `stores` commands; 7,529 commits; 122,983 keys; nothing set aside |
+| `power:one-replica` | `df8db358` | 90 | held | 26 cuts; 12,139 commits; 123,029 keys; nothing set aside |
+| `power:three-replicas` | `df8db358` | 95 | held | 26 cuts; 8,872 commits; 123,029 keys; nothing set aside |
+| `probe:access` | `df8db358` | 28 | held | 716 expectations |
+| `probe:bad-input` | `df8db358` | 17 | held | 573 expectations |
+| `probe:certificates` | `df8db358` | 13 | held | 8 expectations |
+| `probe:clocks` | `df8db358` | 27 | held | 15 expectations |
+| `probe:cuts` | `df8db358` | 12 | held | 2 expectations |
+| `probe:deleted-keys` | `df8db358` | 8 | held | 1 expectations |
+| `probe:deploys` | `df8db358` | 14 | held | 12 expectations |
+| `probe:descriptors` | `df8db358` | 11 | held | 6 expectations |
+| `probe:dev` | `df8db358` | 3 | held | 4 expectations |
+| `probe:each` | `df8db358` | 6 | held | 2 expectations |
+| `probe:event-leases` | `df8db358` | 44 | held | 3 expectations |
+| `probe:failovers` | `df8db358` | 76 | held | 4 expectations |
+| `probe:folders` | `df8db358` | 7 | held | 13 expectations |
+| `probe:forgotten-ids` | `df8db358` | 6 | held | 1 expectations |
+| `probe:frozen-watch` | `df8db358` | 12 | held | 2 expectations |
+| `probe:giving-up` | `df8db358` | 21 | held | 5 expectations |
+| `probe:ids` | `df8db358` | 2 | held | 36 expectations |
+| `probe:imports` | `df8db358` | 9 | held | 13 expectations |
+| `probe:leases` | `df8db358` | 46 | held | 1 expectations |
+| `probe:limits` | `df8db358` | 3 | held | 39 expectations |
+| `probe:listing` | `df8db358` | 51 | held | 318 expectations |
+| `probe:memory` | `df8db358` | 10 | held | 2 expectations |
+| `probe:no-majority` | `df8db358` | 14 | held | 68 expectations |
+| `probe:overload` | `df8db358` | 22 | held | 6 expectations |
+| `probe:ping-pong` | `df8db358` | 33 | held | 6 expectations |
+| `probe:reporting` | `df8db358` | 18 | held | 7 expectations |
+| `probe:restores` | `df8db358` | 15 | held | 31 expectations |
+| `probe:revocations` | `df8db358` | 4 | held | 2 expectations |
+| `probe:routes` | `df8db358` | 5 | held | 6 expectations |
+| `probe:sdks` | `df8db358` | 47 | held | 3 expectations |
+| `probe:slow-follower` | `df8db358` | 2 | held | 1 expectations |
+| `probe:stopping` | `df8db358` | 4 | held | 4 expectations |
+| `probe:syncs` | `df8db358` | 13 | held | 4 expectations |
+| `probe:values` | `df8db358` | 5 | held | 92 expectations |
+| `sabotage:no-sync` | `df8db358` | 31 | held | caught, as it must be: after cut 11 (all, flush 40 after -, keeping 0%): client 4's step 376 followed a commit: 200 {'status': 'committed', 'result': 375} |
+| `sabotage:old-disks` | `df8db358` | 75 | held | caught, as it must be: 1 commits survive, 2 strict serializability, 3 no stale writes, 4 at most once, 5 aborts have no effects, backups and exports, dead letters, deploys, events and timers |
 
 And 0 of the project's own tests, at no commit.
 
 ## Each row
 
-Of 350 rows: 242 not checked, 69 held in part, 26 held, 13 BROKEN.
+Of 350 rows: 242 not checked, 77 held in part, 31 held.
 
 | Row | Verdict | By |
 |---|---|---|
-| P1 | BROKEN | `faults:clocks` |
-| P2 | BROKEN | `faults:clocks` |
+| P1 | held |  |
+| P2 | held in part | not run: `a_log_file_is_written_over_only_once_its_new_name_is_durable`, `a_power_cut_while_rewritten_entries_are_compacted_is_not_damage` |
 | P3 | held |  |
-| P4 | BROKEN | `faults:clocks` |
-| P5 | BROKEN | `faults:clocks` |
-| P6 | BROKEN | `faults:clocks` |
-| P7 | BROKEN | `faults:clocks` |
-| P8 | BROKEN | `faults:clocks` |
-| P9 | BROKEN | `faults:clocks` |
-| P10 | BROKEN | `faults:clocks` |
+| P4 | held |  |
+| P5 | held |  |
+| P6 | held in part | not run: `workers_start_afresh_on_a_store_that_is_created_again_under_the_same_id`, `going_on_without_a_store_node_while_a_worker_is_frozen`, `rule_02_a_cached_read_waits_for_an_append` and 2 more |
+| P7 | held in part | not run: `an_id_that_a_client_runs_before_its_timer_takes_effect_once` |
+| P8 | held in part | not run: `a_forward_that_is_lost_in_a_broken_link_does_not_wait_out_its_time`, `docs/tests/queries.test.js`, `a_query_replays_an_outcome_and_stores_none` and 2 more |
+| P9 | held |  |
+| P10 | held in part | not run: `a_request_with_no_id_or_keys_can_schedule_an_id_that_has_an_outcome`, `a_large_answer_reaches_its_client`, `a_large_entry_is_appended_and_read_back_over_a_slow_link` |
 | P11 | held in part | not run: `a_leader_that_is_shown_a_vote_for_itself_that_it_has_forgotten_stands_again` |
 | P12 | held in part | not run: `a_majority_that_is_created_again_waits_for_an_operator`, `a_group_whose_replicas_are_all_created_again_waits_though_no_log_shows_a_write`, `a_marker_vouches_for_nothing_if_a_peer_knows_of_a_later_run` and 12 more |
-| P13 | BROKEN | `faults:clocks` |
+| P13 | held in part | not run: `a_flipped_bit_in_an_appended_batch_is_never_taken_for_a_torn_end`, `creating_a_node_deletes_nothing_of_the_users`, `a_batch_that_is_delivered_after_its_import_has_ended_undoes_nothing` and 16 more |
 | P14 | held |  |
-| P15 | BROKEN | `faults:clocks` |
+| P15 | held |  |
 | P16 | held in part | not run: `a_lease_lasts_its_time_whichever_clock_is_wrong`, `a_fast_clock_does_not_put_off_a_timer_that_is_set_for_a_time`, `a_worker_that_was_suspended_with_a_confirmation_undoes_nothing` and 8 more |
 | P17 | held |  |
 | P18 | held in part | not run: `bench:paused-owner` |
@@ -167,9 +174,9 @@ Of 350 rows: 242 not checked, 69 held in part, 26 held, 13 BROKEN.
 | P61 | held in part | not run: `a_used_cluster_is_refused_though_it_has_no_keys_left`, `nothing_can_use_a_cluster_whose_restore_has_stopped`, `no_timer_runs_before_the_markers_of_the_others_are_back` and 2 more |
 | P62 | held in part | not run: `a_restore_outlasts_a_worker_that_is_killed_amid_its_parts`, `a_restore_goes_on_with_its_events_and_a_late_part_changes_nothing`, `a_run_from_before_the_store_went_back_cannot_end_the_restore_that_began_again` and 4 more |
 | P63 | held in part | not run: `each_does_every_key_once_though_it_is_killed`, `each_skips_no_key_of_a_cluster_that_was_restored_at_the_same_address`, `each_does_no_key_twice_after_it_has_run_on_another_cluster` and 3 more |
-| P64 | BROKEN | `faults:clocks` |
+| P64 | held in part | not run: `a_flipped_bit_in_the_header_of_a_file_is_damage`, `relays_within_relays_take_no_stack` |
 | P65 | held in part | not run: `a_leader_whose_large_packets_are_lost_gives_way`, `a_leader_whose_disk_hangs_answers_what_its_followers_have`, `with_no_long_message_each_gives_way_as_soon_as_the_first` and 6 more |
-| P66 | BROKEN | `faults:clocks` |
+| P66 | held in part | not run: `a_leader_with_no_quorum_lets_go_of_clients_that_have_hung_up`, `nodes_that_are_150_ms_apart_elect_commit_and_move`, `nodes_that_are_300_ms_apart_commit` and 4 more |
 | P67 | held in part | not run: `a_flipped_compression_type_is_damage`, `a_node_with_a_bad_sector_mends_itself_once_the_others_serve` |
 | P68 | not checked |  |
 | P69 | held in part | not run: `old_log_files_are_reclaimed_with_no_new_thread`, `a_store_serves_on_with_the_threads_that_it_has` |
