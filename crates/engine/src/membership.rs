@@ -6,9 +6,8 @@ use std::mem;
 use std::ops::Range;
 use std::sync::Arc;
 
-use leaseflow_protocol::membership::{Changes, DeploymentId, Member, Renewal, Stall, View};
+use leaseflow_protocol::membership::{Changes, DeploymentId, Renewal, Stall, View};
 use leaseflow_protocol::store::MetaRequest;
-use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{SnapshotEpoch, Tenure};
 
 use crate::config::Config;
@@ -60,8 +59,6 @@ pub(crate) struct Membership {
     in_touch_ms: Range<u64>,
     /// Why it was last refused a tenure.
     refusal: String,
-    /// The revision of the view in which it last found that its tenure had no zone.
-    zone_named_in: u64,
 }
 
 impl Membership {
@@ -82,7 +79,6 @@ impl Membership {
             is_answered: true,
             in_touch_ms: 0..0,
             refusal: String::new(),
-            zone_named_in: 0,
         }
     }
 
@@ -144,14 +140,6 @@ impl Membership {
         now_ms >= self.in_touch_ms.end + u64::from(config.profile.lease_timeout_ms)
     }
 
-    /// A tenure that began before an upgrade has no zone. It repeats its beginning, once in a view.
-    fn names_its_zone_now(&mut self, tenure: Tenure, config: &Config) -> bool {
-        let is_unnamed = |it: &Member| it.profile.zone.is_none() && config.profile.zone.is_some();
-        self.view.version >= ClusterVersion::SILENT_ZONES
-            && self.view.member(tenure).is_some_and(is_unnamed)
-            && mem::replace(&mut self.zone_named_in, self.view.revision) < self.view.revision
-    }
-
     /// The next call to the membership service. It does not wait for the last, which may be lost.
     /// But only a membership service that keeps up is called early, or hundreds of hurried workers
     /// would bury it for good.
@@ -186,8 +174,7 @@ impl Membership {
         }
         (self.called_ms, self.is_hurried, self.is_answered) = (Some(now_ms), false, false);
         (self.is_prompted, self.due_ms) = (false, now_ms + usual_ms);
-        let Some(current) = current.filter(|it| !self.names_its_zone_now(it.tenure(), config))
-        else {
+        let Some(current) = current else {
             let (profile, nonce) = (config.profile.clone(), self.nonce);
             return Some(MetaRequest::Begin { profile, nonce });
         };

@@ -71,24 +71,12 @@ impl ClusterVersion {
     /// A tenure names its zone, and a [silent zone](crate::store::MetaRequest::ReportSilentZone)
     /// is expired in one step.
     pub const SILENT_ZONES: Self = Self(26);
-    /// A listing asks every worker for a cutoff, before it leaves an expired key out.
-    pub const CUTOFFS: Self = Self(26);
-    /// A key that has just expired holds a [tombstone](crate::expiry::tombstone).
-    pub const EXPIRY_TOMBSTONES: Self = Self(26);
     /// The store [asks for a second host's clock](crate::store::Reply::LoneClock) after a restart.
     pub const SECOND_CLOCKS: Self = Self(26);
     /// A primary that has a standby serves only under a lease, by its [guard](crate::guard).
     pub const GUARDS: Self = Self(26);
     /// A new store notes which [creation](crate::membership::View::creation) it is.
     pub const CREATIONS: Self = Self(26);
-    /// A listing offers [long pages](crate::limits::LONG_PAGE_KEYS_MAX), which every worker then gives.
-    pub const LONG_PAGES: Self = Self(26);
-    /// A consumer may change the lease of an event that it holds.
-    pub const EVENT_LEASES: Self = Self(26);
-    /// An event is stored with its time, and its request's `traceparent`.
-    pub const EVENT_STAMPS: Self = Self(26);
-    /// A query keeps its id as it is forwarded, and looks that up.
-    pub const QUERY_IDS: Self = Self(26);
     /// `archive start` names [the rival](crate::archive::claim::Predecessor) that a store may succeed,
     /// and a keeper announces [each head](crate::archive::claim::NextHead).
     pub const PREDECESSORS: Self = Self(26);
@@ -98,20 +86,16 @@ impl ClusterVersion {
     pub const OVERLAPPING_CUTS: Self = Self(26);
     /// A token may have an end, a maker and prefixes. There are issuers, and an audit log.
     pub const CREDENTIALS: Self = Self(26);
-    /// The archive notes each transaction's caller and each abort's keys, and has an index.
-    pub const HISTORY: Self = Self(26);
     /// New code may be given a [trial](crate::trial).
     pub const TRIALS: Self = Self(26);
     /// A crowded store's clients open streams on a standing connection to each node.
     pub const STREAMS: Self = Self(26);
     /// A candidate asks for a vote on the connection of its pre-vote.
     pub const ONE_DIAL_ELECTIONS: Self = Self(26);
-    /// Two workers send their messages on one connection, whichever of them opened it.
-    pub const SHARED_LINKS: Self = Self(26);
     /// The last release's. A worker serves no earlier one: it raises such a cluster to this first.
-    pub const OLDEST_SERVED: Self = Self(25);
+    pub const OLDEST_SERVED: Self = Self(26);
     /// The last of these.
-    pub const NEWEST: Self = Self(26);
+    pub const NEWEST: Self = Self(27);
 
     /// Refuses `feature` unless this, the cluster's version, is the one `needed` or a later one.
     pub fn require(self, needed: Self, feature: &str) -> Result<(), Problem> {

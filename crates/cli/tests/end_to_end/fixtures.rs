@@ -43,8 +43,6 @@ struct Answer {
 
 struct Fixture {
     expected: Expected,
-    /// That of its cluster, once a worker of this release serves it.
-    version: ClusterVersion,
     place: Place,
 }
 
@@ -63,12 +61,7 @@ impl Fixture {
         tar.args(["--extract", "--no-same-owner", "--xz", "--file", &archive]);
         assert!(tar.current_dir(place.path("")).status().unwrap().success());
         let expected = serde_json::from_slice(&fs::read(place.path("expected.json")).unwrap());
-        let saved = ClusterVersion(if name.starts_with("638abec9") { 26 } else { 0 });
-        Self {
-            expected: expected.unwrap(),
-            version: saved.max(ClusterVersion::OLDEST_SERVED),
-            place,
-        }
+        Self { expected: expected.unwrap(), place }
     }
 
     /// Its own `cluster.json`, with only the paths and the ports changed, and new certificates.
@@ -229,7 +222,7 @@ impl Served<'_> {
     async fn assert_finalizes(&self) {
         let before = self.export();
         let status = self.command(&["upgrade", "status"]).succeeds();
-        let version = self.fixture.version;
+        let version = ClusterVersion::OLDEST_SERVED;
         assert!(status.contains(&format!("is at version {version}.")), "{status}");
         self.command(&["upgrade", "finalize"]).succeeds();
         assert!(self.command(&["upgrade", "status"]).succeeds().contains("nothing to finalize"));
@@ -322,6 +315,11 @@ async fn a_cluster_of_638abec9_that_was_killed_in_a_split_opens_whole() {
     open_cluster("638abec9/cluster", false).await;
 }
 
+#[tokio::test]
+async fn a_cluster_of_4ff888ae_that_was_killed_in_a_split_opens_whole() {
+    open_cluster("4ff888ae/cluster", false).await;
+}
+
 async fn open_postgres(name: &str) {
     let fixture = Fixture::unpack(name).await;
     // PostgreSQL may run as another user, who must be able to reach its folder.
@@ -379,6 +377,11 @@ async fn a_postgres_database_of_638abec9_opens_whole() {
     open_postgres("638abec9/postgres").await;
 }
 
+#[tokio::test]
+async fn a_postgres_database_of_4ff888ae_opens_whole() {
+    open_postgres("4ff888ae/postgres").await;
+}
+
 async fn open_dev(name: &str) {
     let fixture = Fixture::unpack(name).await;
     let address = format!("127.0.0.1:{}", fixture.place.base_port);
@@ -426,6 +429,11 @@ async fn a_dev_folder_of_638abec9_opens_whole() {
     open_dev("638abec9/dev").await;
 }
 
+#[tokio::test]
+async fn a_dev_folder_of_4ff888ae_opens_whole() {
+    open_dev("4ff888ae/dev").await;
+}
+
 async fn restore(name: &str) {
     restore_from(&Fixture::unpack(name).await, "backup").await;
 }
@@ -463,6 +471,11 @@ async fn an_archive_of_638abec9_is_restored_whole() {
     restore_archive("638abec9/archive").await;
 }
 
+#[tokio::test]
+async fn an_archive_of_4ff888ae_is_restored_whole() {
+    restore_archive("4ff888ae/archive").await;
+}
+
 async fn restore_archive(name: &str) {
     let mut fixture = Fixture::unpack(name).await;
     fixture.expected.answers.truncate(fixture.expected.archived);
@@ -492,6 +505,11 @@ async fn a_primary_and_a_standby_of_bb3b0a76_go_on_with_their_archive() {
 #[tokio::test]
 async fn a_primary_and_a_standby_of_638abec9_go_on_with_their_archive() {
     go_on_with_archive("638abec9/archive").await;
+}
+
+#[tokio::test]
+async fn a_primary_and_a_standby_of_4ff888ae_go_on_with_their_archive() {
+    go_on_with_archive("4ff888ae/archive").await;
 }
 
 /// The feed as releases before version 26 gave it, whose lines had no `at`.
@@ -544,6 +562,11 @@ async fn a_backup_of_bb3b0a76_is_restored_whole() {
 #[tokio::test]
 async fn a_backup_of_638abec9_is_restored_whole() {
     restore("638abec9/backup").await;
+}
+
+#[tokio::test]
+async fn a_backup_of_4ff888ae_is_restored_whole() {
+    restore("4ff888ae/backup").await;
 }
 
 #[tokio::test]

@@ -9,7 +9,7 @@ use leaseflow_protocol::version::ClusterVersion;
 use reqwest::Method;
 use serde_json::{Value, json};
 
-use crate::harness::{Api, BINARY, Place, Reply, TestCluster, eventually, leaseflow};
+use crate::harness::{Api, BINARY, Place, TestCluster, eventually, leaseflow};
 
 const OLD: u32 = ClusterVersion::OLDEST_SERVED.0;
 const NEW: u32 = ClusterVersion::NEWEST.0;
@@ -69,11 +69,8 @@ impl Upgrading {
             .unwrap()
     }
 
-    /// Changes an event's lease, which the previous release would not understand, and takes a backup.
-    async fn try_a_new_feature(&self) -> Reply {
+    fn back_up(&self) {
         self.api.command(&["backup", &self.test.place.write("backup", "")]).succeeds();
-        let leasing = json!({ "events": [], "leaseMs": 1000 });
-        Reply::to(self.api.request(Method::POST, "/v1/topics/paid/lease").json(&leasing)).await
     }
 
     async fn roll_undo_and_finalize(&mut self) {
@@ -91,17 +88,7 @@ impl Upgrading {
         assert!(self.api.command(&["upgrade", "status"]).succeeds().contains("It can be raised"));
         assert_eq!(self.status()["can_be_undone"], true);
 
-        let refusal = self.try_a_new_feature().await;
-        assert!(refusal.message(409, "refused", "upgrade_pending").contains("upgrade finalize"));
-        let trial = ["deploy", crate::harness::WORKFLOWS, "--trial=5"];
-        self.api.command(&trial).fails_saying("upgrade finalize");
-        let follow = [
-            "standby",
-            "follow",
-            &self.test.place.path("archive").display().to_string(),
-            "--unguarded",
-        ];
-        self.api.command(&follow).fails_saying("upgrade finalize");
+        self.back_up();
         for newest in [OLD, NEW] {
             for node in &nodes {
                 self.swap(node, newest).await;
@@ -120,7 +107,7 @@ impl Upgrading {
         for node in &nodes {
             self.swap(node, NEW).await;
         }
-        assert_eq!(self.try_a_new_feature().await.body["status"], "committed");
+        self.back_up();
     }
 }
 

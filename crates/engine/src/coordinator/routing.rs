@@ -7,14 +7,13 @@ use std::sync::Arc;
 use leaseflow_protocol::advice::ArgumentHash;
 use leaseflow_protocol::expiry::ClockLag;
 use leaseflow_protocol::request::{Answer, Code, Nonce, Operation};
-use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{Space, Tenure};
 
 use super::confirming::UNCONFIRMED;
 use super::starting::is_optional;
 use super::state::Coordinator;
 use crate::admission::{Arrival, Party, Seat};
-use crate::command::Command::{Client, QueryWithId};
+use crate::command::Command::Client;
 use crate::ids::{JobId, Set, Ticket};
 use crate::leases::{GatherRequest, Stage};
 use crate::peers::{Message, Task};
@@ -42,11 +41,6 @@ const TURN_MS_MAX: f32 = 20.0;
 
 impl Coordinator {
     pub(crate) fn handle_request(&mut self, ticket: Ticket, mut submission: Arc<Submission>) {
-        if self.cx.view.version < ClusterVersion::QUERY_IDS
-            && matches!(submission.command, QueryWithId(..))
-        {
-            Arc::make_mut(&mut submission).drop_id();
-        }
         if self.cx.view.id_window.is_in_force()
             && let Err(problem) = submission.check_first_sent(self.cx.view.id_date_ms)
         {

@@ -16,7 +16,6 @@ use leaseflow_protocol::limits::{
 use leaseflow_protocol::membership::{DeploymentId, View};
 use leaseflow_protocol::portion::Era;
 use leaseflow_protocol::request::{Answer, Code, Operation, Outcome};
-use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::workflow::Runner;
 use leaseflow_protocol::{SnapshotEpoch, Tenure, Value, prefetch};
 use smallvec::SmallVec;
@@ -258,13 +257,8 @@ impl Part {
                         }
                         let tried = || trying.as_ref().and_then(|it| it.author());
                         let code = || tried().or(runner.deployment()).unwrap_or(self.deployment);
-                        journaled_bytes += transcribe(
-                            run,
-                            &answer,
-                            (code, setting.1),
-                            &transaction,
-                            &mut self.timing,
-                        );
+                        journaled_bytes +=
+                            transcribe(run, &answer, code, &transaction, &mut self.timing);
                         journaled_bytes += transaction.commit();
                         break RunEnd::Answered(answer);
                     }
@@ -319,7 +313,7 @@ impl Part {
 fn transcribe(
     run: &Run,
     answer: &Answer,
-    (code, view): (impl Fn() -> DeploymentId, &View),
+    code: impl Fn() -> DeploymentId,
     transaction: &Transaction<'_>,
     timing: &mut Timing,
 ) -> usize {
@@ -332,17 +326,14 @@ fn transcribe(
     let writes = commits && !matches!(command, Command::Query(..));
     let workflow = command.call().filter(|_| writes).map(|(name, _)| (name, code()));
     let mut notes = SmallVec::<[Change; 2]>::new();
-    if view.version >= ClusterVersion::HISTORY {
-        if let Answer::Decided { outcome: Outcome::Aborted { code: why, .. }, .. } = answer
-            && let Some((name, _)) = command.call().filter(|_| transaction.has_written_an_id())
-        {
-            let workflow = (name.into(), code());
-            notes.push(Abort { workflow, code: why.clone(), keys: transaction.used_keys() }.note());
-        }
-        if let Some(bearer) = run.submission.bearer.as_ref().filter(|_| writes || !notes.is_empty())
-        {
-            notes.push(CallerMark::note(bearer));
-        }
+    if let Answer::Decided { outcome: Outcome::Aborted { code: why, .. }, .. } = answer
+        && let Some((name, _)) = command.call().filter(|_| transaction.has_written_an_id())
+    {
+        let workflow = (name.into(), code());
+        notes.push(Abort { workflow, code: why.clone(), keys: transaction.used_keys() }.note());
+    }
+    if let Some(bearer) = run.submission.bearer.as_ref().filter(|_| writes || !notes.is_empty()) {
+        notes.push(CallerMark::note(bearer));
     }
     transaction.transcribe(workflow, command.id().map(unquoted).as_deref(), &notes, transcript)
 }

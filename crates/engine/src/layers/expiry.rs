@@ -14,7 +14,6 @@
 use leaseflow_protocol::expiry::{ClockLag, LEAD_MS_MAX, sheltered, split_deadline, tombstone};
 use leaseflow_protocol::membership::View;
 use leaseflow_protocol::request::{Code, Problem};
-use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::workflow::{Deadline, NotACounter, Stop, count_of};
 use leaseflow_protocol::{Space, Value};
 
@@ -94,13 +93,11 @@ impl Expiry<'_> {
         Ok(())
     }
 
-    /// What a key holds once that deadline has passed. It is nothing if no run can have an earlier date,
-    /// or if the store would not keep it.
+    /// What a key holds once that deadline has passed. It is nothing if no run can have an earlier date.
     fn tombstone(self, keys: &Transaction<'_>, deadline_ms: u64) -> Option<Value> {
         let age_ms = keys.store_time.earliest.passed_ms(0).saturating_sub(deadline_ms);
         let is_needed = age_ms < 2 * DATE_AGE_MS_MAX && deadline_ms >= self.view.expired_before_ms;
-        (is_needed && self.view.version >= ClusterVersion::EXPIRY_TOMBSTONES)
-            .then(|| tombstone(deadline_ms))
+        is_needed.then(|| tombstone(deadline_ms))
     }
 
     /// `None` if the clocks leave that open.

@@ -16,7 +16,6 @@ use std::sync::Arc;
 use leaseflow_protocol::id::{Posted, is_incomplete, placeholder};
 use leaseflow_protocol::membership::{Checked, View};
 use leaseflow_protocol::store::{MetaRequest, RecordRequest, Reply, Request, Shard};
-use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{Fingerprint, Key, Space, Value};
 
 use super::host::{Host, sleep, step};
@@ -60,13 +59,11 @@ impl Queues {
     pub(crate) async fn check_if_due(&self, host: &impl Host) -> Option<()> {
         let view = Arc::clone(&self.state().view);
         if view.has_quoted_ids && !self.has_quoted_ids(host).await? {
-            self.note(host, &view, MetaRequest::NoteNoQuotedIds, MetaRequest::NoteNoQuotedIdsAt)
-                .await?;
+            self.note(host, &view, MetaRequest::NoteNoQuotedIdsAt).await?;
         }
         self.sweep_every_outbox(host).await?;
         self.link_every_chunk(host).await?;
-        self.note(host, &view, MetaRequest::NoteQueuesChecked, MetaRequest::NoteQueuesCheckedAt)
-            .await
+        self.note(host, &view, MetaRequest::NoteQueuesCheckedAt).await
     }
 
     /// Tells the store what a check has found, unless the records are others than when it `began`.
@@ -74,16 +71,13 @@ impl Queues {
         &self,
         host: &impl Host,
         began: &View,
-        plain: MetaRequest,
         named: fn(Checked) -> MetaRequest,
     ) -> Option<()> {
         let checked = began.checked();
-        let note =
-            if began.version >= ClusterVersion::NAMED_CHECKS { named(checked) } else { plain };
         let tell = || async {
             let is_current = self.state().view.checked() == checked;
             if is_current {
-                host.call_store(Request::Meta(note.clone())).await.map(drop)
+                host.call_store(Request::Meta(named(checked))).await.map(drop)
             } else {
                 Some(())
             }

@@ -12,7 +12,6 @@ use leaseflow_protocol::Tenure;
 use leaseflow_protocol::expiry::{ClockLag, LEAD_MS_MAX, StoreTime};
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request};
-use leaseflow_protocol::version::ClusterVersion;
 
 use super::host::Host;
 use super::reading::{Now, Reading, store_ms};
@@ -37,7 +36,6 @@ struct State {
     witness: Witness,
     /// The latest that this worker has had.
     tenure: Option<Tenure>,
-    version: ClusterVersion,
     /// The most that the logical clock has shown, which a store that goes back must be told.
     uptime_ms: u64,
     /// [`Self::reached_ms`] at the last reading.
@@ -68,10 +66,9 @@ impl Clock {
         self.state.lock().expect("a panic stops the process")
     }
 
-    /// Hears of the cluster's version, and of this worker's tenure. A new one has no reading.
-    pub(super) fn follow(&self, tenure: Option<Tenure>, version: ClusterVersion) {
+    /// Hears of this worker's tenure. A new one has no reading.
+    pub(super) fn follow(&self, tenure: Option<Tenure>) {
         let mut state = self.state();
-        state.version = state.version.max(version);
         if tenure > state.tenure {
             (state.tenure, state.reading) = (tenure, None);
             state.known = None;
@@ -139,11 +136,9 @@ impl Clock {
     pub(super) async fn read(&self, host: &impl Host) -> Result<Reading, Problem> {
         let asked = own_clocks(host);
         let (tenure, request) = {
-            let State { witness, tenure, version, uptime_ms, .. } = &*self.state();
+            let State { witness, tenure, uptime_ms, .. } = &*self.state();
             let given = tenure.map(|it| (it, witness.time_ms(asked), *uptime_ms));
-            let testimony = MetaRequest::Testify(given, witness.basis(asked));
-            let is_understood = testimony.version() <= *version;
-            (*tenure, if is_understood { testimony } else { MetaRequest::Clocks(given) })
+            (*tenure, MetaRequest::Testify(given, witness.basis(asked)))
         };
         let unread = || Problem::new(Code::Unavailable, "the store cannot be reached; try again");
         let reply = host.call_store(Request::Meta(request)).await;

@@ -112,7 +112,7 @@ impl Queues {
                 (state.written, state.postponed, state.spares) = Default::default();
             }
             (state.tenure, state.view) = (engine.tenure(), Arc::clone(engine.view()));
-            self.clock.follow(state.tenure, state.view.version);
+            self.clock.follow(state.tenure);
             has_news = true;
         }
         if state.outage.as_ref().map(Arc::as_ptr) != engine.outage().map(Arc::as_ptr) {

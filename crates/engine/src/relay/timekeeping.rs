@@ -3,8 +3,6 @@
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::expiry::{ClockLag, StoreTime};
 use leaseflow_protocol::request::Problem;
-use leaseflow_protocol::store::{MetaRequest, Reply, Request};
-use leaseflow_protocol::version::ClusterVersion;
 
 use super::clock::lone_clock;
 use super::host::{Host, sleep};
@@ -44,8 +42,8 @@ impl Queues {
     }
 
     /// Tries to read the time for a tenure, so that it need refuse nothing when it begins to serve.
-    pub async fn prepare_tenure(&self, host: &impl Host, tenure: Tenure, version: ClusterVersion) {
-        self.clock.follow(Some(tenure), version);
+    pub async fn prepare_tenure(&self, host: &impl Host, tenure: Tenure) {
+        self.clock.follow(Some(tenure));
         drop(self.clock.now(host).await);
     }
 
@@ -67,15 +65,6 @@ impl Queues {
     /// Which deadlines have passed. It is by a reading that is made after this call, and so waits for
     /// as long as the store is out.
     pub async fn expired(&self, host: &impl Host) -> Expired {
-        // Or a worker that has just started would not hear that the time is unknown.
-        let mut version = self.state().view.version;
-        while version == ClusterVersion::default() {
-            match host.call_store(Request::Meta(MetaRequest::View)).await {
-                Some(Reply::View(view)) => version = view.version.max(ClusterVersion::BASE),
-                _ => sleep(host, CLOCK_PAUSE_MS).await,
-            }
-        }
-        self.clock.follow(None, version);
         let reading = self.read_until(host, Reading::is_settled).await;
         let (through_ms, pending_ms) = (reading.passed_ms(), reading.pending_ms());
         Expired { through_ms, pending_ms, steady_ms: reading.when.steady_ms }

@@ -1,9 +1,7 @@
 //! Queries, which look their ids up and store none.
 
-use leaseflow_machines::{MemoryStore, Meta};
 use leaseflow_protocol::Key;
 use leaseflow_protocol::request::{Answer, Code, Outcome};
-use leaseflow_protocol::version::ClusterVersion;
 
 use super::world::World;
 use super::{A, B};
@@ -74,20 +72,4 @@ fn a_query_does_not_answer_for_an_id_that_older_code_may_yet_decide() {
     assert!(!is_answered(&mut world, Some("id")) && is_answered(&mut world, None));
     world.deploy(None);
     assert!(is_answered(&mut world, Some("id")));
-}
-
-#[test]
-fn a_query_drops_its_id_while_an_earlier_release_may_be_sent_it() {
-    let mut meta = Meta::before_any_entry();
-    meta.enter(ClusterVersion(ClusterVersion::QUERY_IDS.0 - 1));
-    let mut world = World::on(MemoryStore::with_meta(World::new().layout().clone(), meta), |_| {});
-    world.has_queries = false;
-    world.submit(A, "read_query", &["x"], Some("id"));
-    world.wait(1000);
-    world.submit(A, "add", &["x"], None);
-    world.wait(1000);
-    world.has_queries = true;
-    let read = world.submit(B, "read_query", &["x"], Some("id"));
-    world.wait(1000);
-    assert_eq!(world.result(read), [1]);
 }

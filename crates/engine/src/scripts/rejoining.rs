@@ -1,9 +1,7 @@
 //! A worker that was fenced serves again once it has shown that it is in touch.
 
-use leaseflow_machines::{MemoryStore, Meta};
 use leaseflow_protocol::request::Answer;
-use leaseflow_protocol::store::{Layout, Reply};
-use leaseflow_protocol::version::ClusterVersion;
+use leaseflow_protocol::store::Reply;
 use leaseflow_protocol::{Key, Stamp};
 
 use super::links::seconds_of_trickle;
@@ -27,23 +25,6 @@ fn any_response_ends_probation_even_if_every_pong_is_lost() {
     let pong = world.intercept(A, Kind::Pong);
     world.inject(pong.carrying(Message::Released(Key::user("y"), Stamp::default())));
     assert_eq!(world.run(A, "add", &["x"]), [1]);
-}
-
-#[test]
-fn a_tenure_names_its_zone_once_an_upgrade_is_finalized_and_goes_on() {
-    let mut meta = Meta::before_any_entry();
-    meta.enter(ClusterVersion::OLDEST_SERVED);
-    let store = MemoryStore::with_meta(Layout::even(2), meta);
-    let mut world = World::on(store, |config| config.profile.zone = Some("a".into()));
-    let tenures = [A, B, C].map(|worker| world.tenure(worker));
-    let named = |world: &mut World| {
-        world.wait(1000);
-        let members = world.engine(A).view().members.iter();
-        Vec::from_iter(members.filter(|it| it.profile.zone.is_some()).map(|it| it.tenure))
-    };
-    assert_eq!(named(&mut world), []);
-    world.finalize(ClusterVersion::SILENT_ZONES);
-    assert_eq!(named(&mut world), tenures);
 }
 
 #[test]

@@ -215,7 +215,7 @@ fn in_a_crowd_only_the_last_few_awaited_have_a_short_lease_and_only_once_resends
 #[test]
 fn version_25_keeps_its_rules_and_a_tenure_names_its_zone_after_the_upgrade() {
     let mut meta = Meta::before_any_entry();
-    meta.enter(ClusterVersion::OLDEST_SERVED);
+    meta.enter(ClusterVersion(25));
     let mut cluster = Cluster::in_zones(60, 3, meta);
     cluster.pass(500, &Vec::from_iter(5..=60), &[]);
     cluster.apply(MetaRequest::Await { tenures: (1..=4).map(Tenure).collect(), waited_ms: 0 });

@@ -7,7 +7,6 @@ use leaseflow_protocol::access::{TokenHash, TokenList, TokenSpec};
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::sign_on::{Issuer, Issuers};
 use leaseflow_protocol::store::Store;
-use leaseflow_protocol::version::ClusterVersion;
 
 use super::tokens::{
     check_author, check_can_audit, check_name_and_scopes, draw, read, refuse, replace,
@@ -114,9 +113,9 @@ pub async fn inherit(store: &dyn Store, theirs: &TokenList) -> Result<(), Proble
         if new.is_empty() && (list.is_audited || !theirs.is_audited) {
             return Ok(());
         }
-        let Some(version) = version_while_closed(store).await? else { return Ok(()) };
-        version
-            .require(ClusterVersion::CREDENTIALS, "taking the primary's issuers and audit log")?;
+        if version_while_closed(store).await?.is_none() {
+            return Ok(());
+        }
         list.issuers.extend(new);
         list.is_audited |= theirs.is_audited;
         list = replace(store, list).await;

@@ -89,8 +89,8 @@ fn after_a_record_leaders_death_a_client_dials_only_the_winner() {
 }
 
 #[test]
-fn a_vote_needs_no_dial_of_its_own_once_no_voter_can_be_of_the_last_release() {
-    let [old_ms, new_ms] = [ClusterVersion::OLDEST_SERVED, ClusterVersion::NEWEST].map(|version| {
+fn a_vote_needs_no_dial_of_its_own_once_no_voter_can_be_of_version_25() {
+    let [old_ms, new_ms] = [ClusterVersion(25), ClusterVersion::NEWEST].map(|version| {
         let mut world = in_zones(SHAPE, version);
         world.run_until("settled", |world| leads_all(world, 0));
         HANDSHAKE.set(Duration::from_millis(80));

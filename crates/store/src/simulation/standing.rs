@@ -177,8 +177,8 @@ fn a_standing_connection_that_has_stuck_is_replaced() {
 }
 
 #[test]
-fn the_last_release_is_offered_no_standing_connection() {
-    let (mut world, old) = (World::new(1, SHAPE, 1 << 20), ClusterVersion::OLDEST_SERVED);
+fn version_25_is_offered_no_standing_connection() {
+    let (mut world, old) = (World::new(1, SHAPE, 1 << 20), ClusterVersion(25));
     for node in &world.nodes {
         node.newest.set(old);
         node.disk.state().durable.placement.founded_at = Some(old);

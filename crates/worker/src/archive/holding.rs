@@ -144,8 +144,7 @@ impl Holder {
     async fn announce(&self, shell: &Shell, &Hold { timeline, ref head, .. }: &Hold) -> bool {
         let request =
             ArchiveRequest::Announce(timeline, NextHead::after(head.as_ref(), self.keeper));
-        let version = shell.standing.borrow().view.version;
-        version < ClusterVersion::PREDECESSORS || self.keeps(timeline, &tell(shell, request).await)
+        self.keeps(timeline, &tell(shell, request).await)
     }
 
     /// Begins this keeper's term, unless `progress` shows that it has.

@@ -17,7 +17,6 @@ use leaseflow_protocol::Tenure;
 use leaseflow_protocol::archive::Progress;
 use leaseflow_protocol::membership::rendezvous_hash;
 use leaseflow_protocol::time::{Archiving, TICK_MS, Tick, Timeline};
-use leaseflow_protocol::version::ClusterVersion;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::progress::current;
@@ -37,7 +36,7 @@ const SWEEP_PAUSE: Duration = Duration::from_secs(60);
 const WANT_PAUSE: Duration = Duration::from_secs(10);
 
 fn duty(Standing { view, tenure, ready, .. }: &Standing) -> Option<&Archiving> {
-    let is_due = *ready && tenure.is_some() && view.version >= ClusterVersion::HISTORY;
+    let is_due = *ready && tenure.is_some();
     view.archive.as_deref().filter(|_| is_due)
 }
 

@@ -22,7 +22,6 @@ use leaseflow_protocol::archive::{ArchiveRequest, Scanned};
 use leaseflow_protocol::membership::rendezvous_hash;
 use leaseflow_protocol::store::Shard;
 use leaseflow_protocol::time::{Archiving, Scanning, Tick, Timeline};
-use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::{AfterImage, Key, Space, Tenure};
 use tokio::time::{Instant, sleep};
 
@@ -122,7 +121,7 @@ async fn scan(shell: &Shell, archive: &Archive, duty: &Duty, shard: Shard) -> Re
         }
         let keys = parts.iter().fold(scan.keys, |keys, part| keys + part.keys);
         let scanned = Scanned { is_whole: scan.left.is_empty(), keys };
-        if scanned.is_whole && shell.standing.borrow().view.version >= ClusterVersion::HISTORY {
+        if scanned.is_whole {
             archive.put_outlines(timeline, (after, shard), &scan.pages, outlines.clone()).await?;
         }
         archive

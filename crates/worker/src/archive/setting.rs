@@ -10,7 +10,6 @@ use leaseflow_protocol::guard::GuardRequest;
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request};
 use leaseflow_protocol::time::{Archiving, Timeline};
-use leaseflow_protocol::version::ClusterVersion;
 use tokio::time::{sleep, timeout};
 
 use super::audits::Audit;
@@ -85,9 +84,6 @@ pub(crate) async fn start(
     };
     let seen = revision.unwrap_or(settings);
     if let Some(rival) = rival {
-        let feature =
-            "this store is behind that archive, so start one in a new place; taking it over";
-        shell.current_view().await?.version.require(ClusterVersion::PREDECESSORS, feature)?;
         tell(shell, ArchiveRequest::Succeed(rival, seen)).await;
     }
     let status = set(shell, Some(Setting { url, keep_ms }), after, seen, by).await?;

@@ -7,7 +7,6 @@ use leaseflow_net::access::{Caller, issuers, tokens};
 use leaseflow_protocol::access::{NewToken, Scope, TokenList, TokenSpec, TokenSpecs};
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::sign_on::{Issuer, Issuers};
-use leaseflow_protocol::version::ClusterVersion;
 
 use super::call::{Call, malformed};
 use super::spelling::Failure;
@@ -42,9 +41,7 @@ pub(super) async fn create_token(call: Call, body: Body) -> Reply<NewToken> {
     }
     call.audit("create-token", &format!("{} {}", spec.name, spelled(&spec.scopes))).await?;
     let creating = async {
-        let version = call.shell.current_view().await?.version;
-        version.require(spec.version(), "a token with an end, a prefix or audited reads")?;
-        let is_known = call.shell.keyring.is_some() && version >= ClusterVersion::CREDENTIALS;
+        let is_known = call.shell.keyring.is_some();
         spec.maker = is_known.then(|| call.caller.rights().holder().to_owned());
         tokens::create(&*call.shell.store, spec, call.caller.token()).await
     };
@@ -71,14 +68,7 @@ pub(super) async fn add_issuer(call: Call, body: Body) -> Reply<Issuers> {
     check_url(&issuer.url).map_err(malformed)?;
     let Issuer { name, url, claims, scopes, .. } = &issuer;
     call.audit("add-issuer", &format!("{name} {url} {claims:?} {}", spelled(scopes))).await?;
-    let adding = async {
-        call.shell
-            .current_view()
-            .await?
-            .version
-            .require(ClusterVersion::CREDENTIALS, "an issuer")?;
-        issuers::add(&*call.shell.store, issuer, call.caller.token()).await
-    };
+    let adding = issuers::add(&*call.shell.store, issuer, call.caller.token());
     call.change(ISSUERS_ARE_LATE, adding).await.map(Json)
 }
 
@@ -146,8 +136,6 @@ pub(super) async fn stop_audit(call: Call, body: Body) -> Reply<serde_json::Valu
 
 async fn set_audited(call: &Call, is_on: bool) -> Reply<serde_json::Value> {
     let setting = async {
-        let version = call.shell.current_view().await?.version;
-        version.require(ClusterVersion::CREDENTIALS, "the audit log")?;
         tokens::set_audited(&*call.shell.store, is_on, call.caller.token()).await?;
         rollout::complete(&call.shell).await
     };

@@ -18,7 +18,6 @@ use leaseflow_protocol::membership::{DeploymentId, Note};
 use leaseflow_protocol::overview::Overview;
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::upgrade::Upgrade;
-use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::workflow::Runner;
 use leaseflow_protocol::{IdWindow, Key, Value};
 use leaseflow_runtime::Limits;
@@ -135,10 +134,7 @@ pub(super) async fn keys(call: Call) -> Result<Response, Failure> {
     let read = async {
         let mut page = listing::page(&call.shell, query).await?;
         if !has_values {
-            // The next page may be asked of any worker, so none may be of the last release.
-            let is_offered = wants_all_it_can
-                && page.next.is_some()
-                && call.shell.standing.borrow().view.version >= ClusterVersion::LONG_PAGES;
+            let is_offered = wants_all_it_can && page.next.is_some();
             let next_limit = is_offered.then_some(LONG_PAGE_KEYS_MAX);
             return Ok(Json(NamesPage { page, next_limit }).into_response());
         }

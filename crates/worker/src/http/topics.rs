@@ -18,7 +18,6 @@ use leaseflow_protocol::failure::DEAD_LETTERS;
 use leaseflow_protocol::limits::{ARGUMENTS_BYTES_MAX, EVENTS_PER_CALL_MAX};
 use leaseflow_protocol::number::whole_number;
 use leaseflow_protocol::request::{Code, Problem};
-use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::workflow::is_topic;
 use serde::{Deserialize, Deserializer, de};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
@@ -236,11 +235,6 @@ pub(super) async fn lease(call: Call, body: Body) -> Result<Response, Failure> {
         check("attempt", attempt, 1..=u16::MAX.into()).map(|()| (id, attempt as u16))
     };
     let events = events.into_iter().map(checked).collect::<Result<_, _>>()?;
-    let mut version = shell.standing.borrow().view.version;
-    if version < ClusterVersion::EVENT_LEASES {
-        version = call.ask(shell.current_view()).await?.version;
-    }
-    version.require(ClusterVersion::EVENT_LEASES, "changing an event's lease")?;
     let host = OnBehalf { shell, caller: call.caller.clone() };
     let lost = shell.queues.set_leases(&host, &topic, events, lease_ms).await;
     let answer =

@@ -12,7 +12,6 @@ use leaseflow_protocol::request::Problem;
 use leaseflow_protocol::trial::{
     LatestTrial, OVERTAKEN, STOP_AFTER_DEFAULT, Trial, TrialOptions, TrialRequest, TrialStatus,
 };
-use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_runtime::Limits;
 use serde::Deserialize;
 
@@ -37,12 +36,7 @@ struct Reason {
 
 pub(super) async fn status(call: Call) -> Reply<LatestTrial> {
     let _permit = call.acquire(&call.shell.limits.reports).await?;
-    let latest = async {
-        if call.shell.current_view().await?.version < ClusterVersion::TRIALS {
-            return Ok(None);
-        }
-        trials::ask(&call.shell, TrialRequest::Status).await
-    };
+    let latest = trials::ask(&call.shell, TrialRequest::Status);
     let trial = call.ask(latest).await?;
     if trial.as_ref().is_some_and(|it| !it.findings.latest_differences.is_empty()) {
         call.audit_read("trial-status", "").await?;
@@ -123,7 +117,6 @@ async fn end(call: &Call, body: Body, promotes: bool) -> Reply<LatestTrial> {
 
 async fn view_with_trials(call: &Call) -> Result<View, Problem> {
     let view = call.ask(call.shell.current_view()).await?;
-    view.version.require(ClusterVersion::TRIALS, "a trial")?;
     if view.is_replaced() { Err(malformed(view.why_closed())) } else { Ok(view) }
 }
 

@@ -9,8 +9,6 @@ use leaseflow_protocol::version::ClusterVersion;
 use serde::{Deserialize, Serialize};
 
 pub(super) const FRAME_BYTES_MAX: usize = 256 << 20;
-/// On a connection that is not shared, a sender hangs up after one or two of these with nothing to say.
-pub(super) const IDLE_MIN: Duration = Duration::from_secs(45);
 /// A connection that is silent for this long is closed, unless it is shared with a tenure that lasts.
 pub(super) const SILENCE_MAX: Duration = Duration::from_secs(120);
 /// How long the other side has to take a connection, or to say something before it is probed.
@@ -41,9 +39,9 @@ pub(super) enum Frame {
     /// Also on a connection of its own.
     HurryWriteBack(Tenure, Sequence),
     /// Asks for a cutoff, or whether all before this one is durable. Also on a connection of its
-    /// own, from [`ClusterVersion::CUTOFFS`] on.
+    /// own.
     CutOff(Tenure, Option<Cutoff>),
-    /// Sent with the greeting, from [`ClusterVersion::SHARED_LINKS`] on. Both ends then send frames.
+    /// Sent with the greeting. Both ends then send frames.
     Share,
     Echo,
     /// A long message or a backlog is arriving.

@@ -12,11 +12,8 @@ use std::convert::Infallible;
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::FutureExt;
 use leaseflow_engine::Envelope;
 use leaseflow_net::tls::Stream;
 use leaseflow_net::wire::Reader;
@@ -25,9 +22,9 @@ use socket2::SockRef;
 use tokio::io::{ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, Semaphore};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
-use super::frames::{Echo, Frame, IDLE_MIN, LATENESS_MAX, PATIENCE, SILENCE_MAX};
+use super::frames::{Frame, LATENESS_MAX, PATIENCE, SILENCE_MAX};
 use crate::inbox::Input;
 use crate::shell::Shell;
 use crate::sockets::listener;
@@ -58,7 +55,6 @@ pub(super) struct Link {
     doubted: Notify,
     /// Wakes its waiters whenever anything comes.
     heard: Notify,
-    is_probed: AtomicBool,
 }
 
 impl Link {
@@ -136,44 +132,11 @@ impl Link {
         }
     }
 
-    /// As in cluster version 25, whose workers close a connection that stays silent. So this does
-    /// first, without an error. Delete it with that version.
-    pub(super) async fn carry_one_way(
-        &self,
-        shell: &Shell,
-        tenure: Tenure,
-        (mut reader, sink): Halves,
-    ) -> io::Result<()> {
-        let listening = async {
-            loop {
-                reader.next::<Echo>().await?;
-                self.heard.notify_waiters();
-                if !self.is_probed.swap(false, Relaxed) {
-                    shell.tell_engine(Input::PeerProgress(tenure));
-                }
-            }
-        };
-        let falling_idle = async {
-            sleep(IDLE_MIN).await;
-            while self.used.notified().now_or_never().is_some() {
-                sleep(IDLE_MIN).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            Err(error) = self.probe() => Err(error),
-            Err(error) = self.outbox.write_to(sink) => Err(error),
-            failed = listening => failed,
-            () = falling_idle => Ok(()),
-        }
-    }
-
     async fn probe(&self) -> io::Result<Infallible> {
         loop {
             self.doubted.notified().await;
             let mut heard = pin!(self.heard.notified());
             if timeout(PATIENCE, &mut heard).await.is_err() {
-                self.is_probed.store(true, Relaxed);
                 self.outbox.push(&Frame::Probe);
                 timeout(LATENESS_MAX, heard).await?;
             }

@@ -8,7 +8,7 @@ use futures::future::OptionFuture;
 use leaseflow_net::names;
 use leaseflow_net::wire::{Reader, Writer};
 use leaseflow_protocol::Tenure;
-use leaseflow_protocol::version::{ClusterVersion, Versions};
+use leaseflow_protocol::version::Versions;
 use socket2::SockRef;
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
@@ -35,7 +35,7 @@ pub(crate) struct Terms {
     pub is_doubted: bool,
 }
 
-/// Dials until `link` has a connection, and says whether that is shared. `last` is how its last
+/// Dials until `link` has a connection. `last` is how its last
 /// ended. Only after a break is a dial made with nothing to say.
 pub(super) async fn connect(
     shell: &Shell,
@@ -44,7 +44,7 @@ pub(super) async fn connect(
     address: &str,
     workers: usize,
     last: io::Result<()>,
-) -> (Halves, bool) {
+) -> Halves {
     if last.is_ok() {
         link.used.notified().await;
     }
@@ -67,12 +67,11 @@ pub(super) async fn connect(
         }
         let is_doubted = failure.as_ref().is_some_and(has_timed_out);
         let _permit = OptionFuture::from(is_doubted.then(|| shell.limits.redials.acquire())).await;
-        let is_shared = shell.peers.view().version >= ClusterVersion::SHARED_LINKS;
-        let terms = Terms { reply_bytes_max: FRAME_BYTES_MAX, is_shared, is_doubted };
+        let terms = Terms { reply_bytes_max: FRAME_BYTES_MAX, is_shared: true, is_doubted };
         let if_unreachable = || shell.tell_engine(Input::PeerUnreachable(tenure));
         let dialed = timeout(LATENESS_MAX, dial(shell, address, terms, if_unreachable)).await;
         match dialed.unwrap_or_else(|elapsed| Err(elapsed.into())) {
-            Ok(dialed) => return (dialed, is_shared),
+            Ok(dialed) => return dialed,
             Err(error) => failure = Some(error),
         }
     }

@@ -101,14 +101,10 @@ impl Way {
         let (tasks, shell, workers) = (&shell.tasks, shell.clone(), view.members.len());
         tasks.spawn(async move {
             let connecting = connect(&shell, &link, tenure, &profile.peer_address, workers, last);
-            if let Some((dialed, is_shared)) = cancel.run_until_cancelled(connecting).await
+            if let Some(dialed) = cancel.run_until_cancelled(connecting).await
                 && shell.peers.handle_dialed(tenure, &link)
             {
-                let ended = if is_shared {
-                    link.carry(&shell, &profile.name, Some(tenure), dialed).await
-                } else {
-                    link.carry_one_way(&shell, tenure, dialed).await
-                };
+                let ended = link.carry(&shell, &profile.name, Some(tenure), dialed).await;
                 shell.peers.handle_end(&shell, link, ended);
             }
         });

@@ -12,7 +12,6 @@ use leaseflow_protocol::expiry::CLOCK_TOLERANCE_MS;
 use leaseflow_protocol::membership::Member;
 use leaseflow_protocol::request::Problem;
 use leaseflow_protocol::store::{JournalRequest, Reply, Request};
-use leaseflow_protocol::version::ClusterVersion;
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 
@@ -34,9 +33,6 @@ pub(crate) async fn outwait_clocks(expired: Expired) {
 /// Returns once all that ran before the cutoffs is in the journals. The caller bounds the wait.
 pub(crate) async fn cut_off(shell: &Shell) -> Result<(), Problem> {
     let view = shell.current_view().await?;
-    if view.version < ClusterVersion::CUTOFFS {
-        return Ok(());
-    }
     let waits = Vec::from_iter(view.members.iter().map(|member| cut_off_at(shell, member)));
     stream::iter(waits).buffer_unordered(WORKERS_AT_ONCE_MAX).try_collect().await
 }

@@ -7,7 +7,6 @@ use leaseflow_archive::Error;
 use leaseflow_promotion::GUARD_REQUEST_INTERVAL_MS;
 use leaseflow_protocol::standby::{Following, StandbyRequest};
 use leaseflow_protocol::time::TICK_MS;
-use leaseflow_protocol::version::ClusterVersion;
 use tokio::time::sleep;
 
 use super::source::Source;
@@ -31,8 +30,7 @@ pub(super) async fn keep(source: &Source<'_>) -> Infallible {
             tracing::debug!("the standby cannot ask for a guard: {error}");
             following.is_guarded
         });
-        let version = source.shell.standing.borrow().view.version;
-        if is_guarded != following.is_guarded && version >= ClusterVersion::GUARDS {
+        if is_guarded != following.is_guarded {
             source.tell(StandbyRequest::Guarded(is_guarded)).await;
         }
         unguarded_rounds = if is_guarded { 0 } else { unguarded_rounds + 1 };

@@ -12,7 +12,6 @@ use leaseflow_protocol::load::REPLACED;
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request};
 use leaseflow_protocol::time::Archiving;
-use leaseflow_protocol::version::ClusterVersion;
 use tokio::time::{sleep, timeout};
 
 use crate::archive::progress::{POLL_INTERVAL, tell};
@@ -28,16 +27,12 @@ async fn change(shell: &Shell, request: GuardRequest) {
     tell(shell, ArchiveRequest::Guard(request)).await;
 }
 
-fn may_guard(shell: &Shell) -> bool {
-    !shell.config.is_drill && shell.standing.borrow().view.version >= ClusterVersion::GUARDS
-}
-
 /// A duty of the archive's keeper.
 pub(crate) async fn keep(shell: &Shell, archiving: &Archiving) -> Result<Infallible, Error> {
     let mut guardian = Guardian::default();
     let mut listed: Option<(Marks, u64)> = None;
     loop {
-        if !may_guard(shell) || shell.is_replaced() {
+        if shell.config.is_drill || shell.is_replaced() {
             sleep(INTERVAL).await;
             continue;
         }
@@ -94,7 +89,7 @@ async fn is_heard(shell: &Shell, archiving: &Archiving, number: u64) -> bool {
 
 /// Call it before the archive turns itself off. The store may have gone back to before its guard.
 pub(crate) async fn recall(shell: &Shell, archive: &Archive) -> Result<(), Error> {
-    if may_guard(shell) && archive.guard_marks().await?.is_guarded() {
+    if !shell.config.is_drill && archive.guard_marks().await?.is_guarded() {
         change(shell, GuardRequest::Raise(0)).await;
     }
     Ok(())

@@ -1,7 +1,5 @@
 //! What an operator asks of a standby. None of it waits for the work, which the workers do by themselves.
 
-use std::time::Duration;
-
 use leaseflow_archive::{Archive, Error, Moment};
 use leaseflow_promotion::{Showing, consent_needed};
 use leaseflow_protocol::IdWindow;
@@ -14,21 +12,17 @@ use leaseflow_protocol::standby::{
     Consent, Follow, Followed, OUTRUN, Opening, Promotion, Stage, StandbyRequest, StandbyStatus,
 };
 use leaseflow_protocol::store::{MetaRequest, Reply, Request};
-use leaseflow_protocol::version::ClusterVersion;
-use tokio::time::{Instant, sleep};
 
 use super::crossing::{self, Beyond, NO_BASE_YET};
 use super::lanes::check_has_room;
 use super::source::Source;
 use super::{asking, seat, takeover};
-use crate::archive::progress::{POLL_INTERVAL, current, tell};
+use crate::archive::progress::{current, tell};
 use crate::loader::Loader;
 use crate::shell::Shell;
 
 /// One that lasts is told again sooner than this.
 const TROUBLE_SHOWN_MS: u64 = 15_000;
-/// By then, a worker that was stopped for its upgrade has lost its tenure.
-const EXPIRY_WAIT_MAX: Duration = Duration::from_secs(10);
 const PRIMARYS_TOKEN: &str = "this standby now has no such token of its own, but a promotion may \
                               bring the primary's; revoke it there, or here after the promotion";
 const OWN_WINDOW: &str = "this cluster was given an id window, so it would refuse ids that the \
@@ -83,9 +77,6 @@ pub(crate) async fn follow(
     by: Option<TokenHash>,
 ) -> Result<StandbyStatus, Problem> {
     let (url, view) = (url.trim_end_matches('/'), shell.current_view().await?);
-    if *unguarded {
-        view.version.require(ClusterVersion::GUARDS, "--unguarded")?;
-    }
     match followed(&view).filter(|_| view.is_closed()) {
         Some((_, followed)) if followed.url == url => {
             if choose_guard(shell, *unguarded).await? && *unguarded {
@@ -171,9 +162,6 @@ pub(crate) async fn promote(
         let source = Source::open(shell, &followed, load.token).await.map_err(refusal)?;
         if is_first {
             check_has_room(&view)?;
-            if consent < Consent::PrimaryIsStopped {
-                check_heeds_consent(shell).await?;
-            }
             let checked = check_can_end(&source, &progress, consent).await;
             checked.map_err(|problem| refusal(problem.message))?;
         }
@@ -186,26 +174,6 @@ pub(crate) async fn promote(
     match status(shell).await? {
         StandbyStatus { stage: Stage::Following, trouble: Some(why), .. } => Err(refusal(why)),
         status => Ok(status),
-    }
-}
-
-/// The last release goes on without any primary that is silent for 4 s.
-async fn check_heeds_consent(shell: &Shell) -> Result<(), Problem> {
-    let began = Instant::now();
-    loop {
-        let view = shell.current_view().await?;
-        let old =
-            view.live().find(|it| it.profile.program.versions.newest < ClusterVersion::GUARDS);
-        let Some(old) = old else { return Ok(()) };
-        if began.elapsed() > EXPIRY_WAIT_MAX {
-            let why = format!(
-                "{} runs an earlier release, whose promotions may lose commits unasked; upgrade it, \
-                 or stop it",
-                old.profile.name
-            );
-            return Err(Problem::new(Code::UpgradePending, why));
-        }
-        sleep(POLL_INTERVAL).await;
     }
 }
 

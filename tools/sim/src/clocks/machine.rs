@@ -96,12 +96,12 @@ impl Worker {
         }
         meta.apply(MetaRequest::Retire(self.tenure), store_ms);
         let begin = MetaRequest::Begin { profile: self.profile.clone(), nonce: true_ms };
-        let Reply::Begun(tenure, view) = meta.apply(begin, store_ms) else { unreachable!() };
+        let Reply::Begun(tenure, _) = meta.apply(begin, store_ms) else { unreachable!() };
         let process = Rc::clone(&self.process);
         drop((process.call.take(), process.reply.take()));
         (self.tenure, self.begun_ms) = (tenure, true_ms);
         self.task = Box::pin(async move {
-            process.queues.prepare_tenure(&*process, tenure, view.version).await;
+            process.queues.prepare_tenure(&*process, tenure).await;
             process.queues.keep_time(&*process).await;
         });
     }

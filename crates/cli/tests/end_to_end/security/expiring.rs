@@ -6,13 +6,12 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use leaseflow_client::{Answer, Code, Operation, unix_ms};
-use leaseflow_cluster::Spec;
 use reqwest::Method;
 use serde_json::json;
 use tokio::time::sleep;
 
 use super::Secured;
-use crate::harness::{BINARY, PATIENCE, Place, eventually};
+use crate::harness::{PATIENCE, Place, eventually};
 
 /// Raises `count` from several tasks until `meanwhile` ends. No call may fail, or count twice.
 pub(super) async fn under_load(
@@ -140,24 +139,4 @@ async fn a_client_whose_token_file_is_replaced_under_load_sees_no_error() {
     test.command(&["--token-file=token"], &["status"]).succeeds();
     test.command(&["--token-file=absent"], &["get", "count"]).fails_saying("token file absent");
     test.command(&["--token-file=token", "--token=x"], &["get", "count"]).fails_saying("not both");
-}
-
-#[tokio::test]
-async fn nothing_new_is_stored_before_an_upgrade_is_finalized() {
-    let (place, flags) = (Place::new().await, vec!["--newest-version=25".to_owned()]);
-    let spec = Spec::new(BINARY, place.path("cluster"), 1, 1, place.base_port);
-    let test =
-        Secured::of(Spec { worker_flags: flags.clone(), store_flags: flags, ..spec }, place).await;
-    let issuer = ["--issuer=https://sso.invalid", "--audience=a", "--claim=a=b", "--scopes=read"];
-    for arguments in [
-        &["tokens", "create", "a", "--scopes=read", "--expires=1h"][..],
-        &["tokens", "create", "a", "--scopes=read:wallet:"],
-        &[&["issuers", "add", "a"][..], &issuer].concat(),
-        &["audit", "start"],
-    ] {
-        test.operate(arguments).fails_saying("upgrade finalize");
-    }
-    test.token("plain", "read");
-    let listed = test.admin().call(Method::GET, "/v1/tokens").await;
-    assert_eq!(listed.body["tokens"][1], json!({"name": "plain", "scopes": ["read"]}));
 }

@@ -14,7 +14,6 @@ use leaseflow_protocol::limits::{
 };
 use leaseflow_protocol::membership::View;
 use leaseflow_protocol::request::{Code, Problem};
-use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_protocol::workflow::{Schedule, Scheduled, Stop, is_topic};
 use leaseflow_protocol::{Fingerprint, Key, Space, Tenure, Value, check_json};
 use xxhash_rust::xxh3::xxh3_64;
@@ -161,7 +160,7 @@ impl<'a> Posting<'a> {
     ) -> Result<(), Stop> {
         assert!(is_topic(topic), "the runner checks a topic's name");
         self.admit(transaction, &body)?;
-        let body = if self.view.is_some_and(|view| view.version >= ClusterVersion::EVENT_STAMPS) {
+        let body = if self.view.is_some() {
             let Sender { priority: Priority { unix_ms, .. }, traceparent, .. } = self.sender;
             Stamp { unix_ms, traceparent: traceparent.map(String::from) }.before(&body)
         } else {

@@ -27,7 +27,6 @@ use leaseflow_protocol::history::{DEFAULT_SPAN_MS, Gap, Line, Page, PastValue};
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::Shard;
 use leaseflow_protocol::time::{Tick, Timeline};
-use leaseflow_protocol::version::ClusterVersion;
 use tokio::time::sleep;
 
 use self::lines::Step;
@@ -56,10 +55,8 @@ impl Source {
         let Progress { archiving, wall_ms, .. } = current(shell).await;
         let now = if_on(archiving)?;
         let (archive, shards) = (shell.uploads.open(&now).await?, shell.store.layout().shards());
-        if shell.standing.borrow().view.version >= ClusterVersion::HISTORY {
-            // An archive that takes no writes can still be read.
-            archive.want_index().await.ok();
-        }
+        // An archive that takes no writes can still be read.
+        archive.want_index().await.ok();
         let end = (now.timeline, now.tick_max());
         let mut source = Self { archive, shards: shards.collect(), kept: Vec::new(), end, wall_ms };
         source.await_more(shell).await?;
