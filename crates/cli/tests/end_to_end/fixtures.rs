@@ -22,6 +22,9 @@ struct Expected {
     opening: BTreeMap<String, Value>,
     constants: BTreeMap<String, Value>,
     tokens: BTreeMap<String, String>,
+    issuer: Option<String>,
+    #[serde(default)]
+    has_trial: bool,
     /// The lines of an export that have a deadline or a sort key.
     #[serde(default)]
     layered: Vec<Value>,
@@ -233,8 +236,19 @@ impl Served<'_> {
     async fn assert_history_and_tokens(&self) {
         let deployments = self.command(&["deployments"]).succeeds();
         assert!(deployments.contains("the first") && deployments.contains("the second"));
-        assert!(self.command(&["rollback", "1"]).succeeds().contains("deployment 3"));
-        let Expected { tokens, answers, .. } = &self.fixture.expected;
+        let Expected { tokens, answers, issuer, has_trial, .. } = &self.fixture.expected;
+        if *has_trial {
+            let status = self.command(&["trial", "status"]).succeeds();
+            assert!(
+                status.contains("trial 3 is compared on 5%") && status.contains("transfer"),
+                "{status}"
+            );
+        }
+        let next = format!("deployment {}", 3 + u8::from(*has_trial));
+        assert!(self.command(&["rollback", "1"]).succeeds().contains(&next));
+        if let Some(issuer) = issuer {
+            assert!(self.command(&["issuers", "list"]).succeeds().contains(issuer));
+        }
         let transfer = answers.iter().find(|answer| answer.text.contains("left")).unwrap();
         for (name, statuses) in
             [("teller", [200, 403]), ("clerk", [403, 403]), ("revoked", [401, 401])]
