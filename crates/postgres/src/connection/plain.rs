@@ -19,7 +19,9 @@ impl PlainConnection {
         let attempt = |endpoint| {
             in_time(async move {
                 let connection = login.open(endpoint).await?;
-                let row = connection.client.query_one("select pg_is_in_recovery()", &[]).await?;
+                // In one round trip, since a pooler may give the next to another session.
+                let row =
+                    connection.client.query_typed_one("select pg_is_in_recovery()", &[]).await?;
                 Ok((!row.try_get::<_, bool>(0)?).then_some(connection))
             })
         };

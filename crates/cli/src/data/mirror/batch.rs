@@ -76,12 +76,12 @@ impl Batch {
         self.effects.extend(text(row.value).map(|it| (name, Effect::Put(it, row.expires_at_ms))));
     }
 
-    pub(super) fn take_line(&mut self, line: Line) -> Result<()> {
+    pub(super) fn take_line(&mut self, line: Line, is_logged: bool) -> Result<()> {
         let [workflow, caller] = [line.workflow, line.caller].map(|name| name.map(storable));
         let upgrade = || anyhow!("the feed's lines have no time; upgrade every worker first");
         for Change { key, sort_key, value, expires_at_ms, add } in line.changes {
             let (name, value) = ([storable(key), text(sort_key).unwrap_or_default()], text(value));
-            self.log.push([
+            let logged = [
                 Some(line.cursor.clone()),
                 Some(line.at.clone().ok_or_else(upgrade)?),
                 workflow.clone(),
@@ -93,7 +93,8 @@ impl Batch {
                 value.clone(),
                 expires_at_ms.map(|it| it.to_string()),
                 add.map(|it| it.to_string()),
-            ]);
+            ];
+            self.log.extend(is_logged.then_some(logged));
             let effect = match (value, add) {
                 (Some(value), _) => Effect::Put(value, expires_at_ms),
                 (None, None) => Effect::Delete,
@@ -126,7 +127,7 @@ mod tests {
         let changes = Vec::from_iter(changes.iter().map(|it| format!(r#"{{"key":"k",{it}}}"#)));
         let line = format!(r#"{{"cursor":"c","at":"t","changes":[{}]}}"#, changes.join(","));
         let mut batch = Batch::default();
-        batch.take_line(serde_json::from_str(&line).unwrap()).unwrap();
+        batch.take_line(serde_json::from_str(&line).unwrap(), true).unwrap();
         assert_eq!(batch.log.len(), changes.len());
         batch.effects.pop_first().unwrap().1
     }

@@ -163,13 +163,16 @@ impl Mirror<'_> {
         };
         let mut lanes = Vec::from_iter(cursors.into_iter().enumerate().map(lane));
         let (mut committed, mut resolved) = (Instant::now(), None);
+        // Each export is of another moment, so until all are passed a transaction may show only in part.
+        let mut is_logged = !lanes[0].cursor.is_an_exports();
         loop {
             let behind = lanes.iter_mut().min_by_key(|it| (it.cursor.timeline, it.cursor.tick()));
-            let next = self.read_cut(behind.expect("there is a prefix")).await?;
+            let next = self.read_cut(behind.expect("there is a prefix"), is_logged).await?;
             let (has_ended, cursor) = (next.is_none(), lanes[0].cursor);
             resolved = next.or(resolved);
             // Until a lane is past its export, it has some transactions of later cuts.
             let is_whole = !cursor.is_an_exports() && lanes.iter().all(|it| it.cursor == cursor);
+            is_logged |= is_whole;
             let is_due = has_ended || committed.elapsed() >= COMMIT_INTERVAL;
             if let Some(resolved) = resolved.as_deref().filter(|_| is_whole && is_due) {
                 self.tables.write(mem::take(&mut self.batch)).await?;
@@ -184,7 +187,7 @@ impl Mirror<'_> {
     }
 
     /// Gives that cut's date, unless the lane has ended.
-    async fn read_cut(&mut self, lane: &mut Lane) -> Result<Option<String>> {
+    async fn read_cut(&mut self, lane: &mut Lane, is_logged: bool) -> Result<Option<String>> {
         while let Some((line, bytes)) = lane.lines.next::<Line>().await? {
             if let Some(gap) = line.gap {
                 return Err(Broken(gap.reason).into());
@@ -192,7 +195,7 @@ impl Mirror<'_> {
                 lane.cursor = line.cursor.parse()?;
                 return Ok(line.resolved);
             }
-            self.batch.take_line(line)?;
+            self.batch.take_line(line, is_logged)?;
             self.grow(bytes).await?;
         }
         Ok(None)

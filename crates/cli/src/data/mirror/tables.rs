@@ -2,6 +2,8 @@
 //!
 //! Each transaction first locks the row of `progress`, and goes on only if that has the cursor which
 //! this process last saw. So no change is applied twice, even by two mirrors at once.
+//!
+//! No setting or prepared statement outlasts a transaction, since a pooler may give the next one to another session.
 
 use std::time::Duration;
 
@@ -17,8 +19,8 @@ use super::batch::{Batch, Effect, storable};
 const PATIENCE: Duration = Duration::from_secs(120);
 
 /// The server ends the transaction of a mirror whose machine has gone, and so frees its locks.
-const SETTINGS: &str =
-    "set tcp_keepalives_idle = 20; set tcp_keepalives_interval = 5; set tcp_keepalives_count = 4";
+const SETTINGS: &str = "set local tcp_keepalives_idle = 20; set local tcp_keepalives_interval = 5;
+    set local tcp_keepalives_count = 4";
 const PUT: &str = "insert into rows
     select key, sort_key, value::json, expires_at_ms
     from unnest($1::text[], $2::text[], $3::text[], $4::bigint[]) as put(key, sort_key, value, expires_at_ms)
@@ -46,6 +48,9 @@ const NOTE_GAP: &str = "insert into gaps
 
 pub(super) struct Tables {
     connection: PlainConnection,
+    /// The statements that begin a transaction in its schema.
+    beginning: String,
+    prefixes: Vec<String>,
     /// As it was last committed. `None` until an export has been loaded.
     pub cursor: Option<String>,
     is_in_transaction: bool,
@@ -56,11 +61,14 @@ impl Tables {
     pub(super) async fn open(url: &str, schema: &str, prefixes: &[String]) -> Result<Self> {
         let connection = PlainConnection::open(url).await.context("cannot reach PostgreSQL")?;
         let (schema, tables) = (schema.replace('"', "\"\""), include_str!("tables.sql"));
-        let setup = format!(r#"{SETTINGS}; set search_path = "{schema}""#);
-        connection.batch_execute(&setup).await.map_err(Error::from)?;
+        let beginning = format!(
+            r#"begin isolation level read committed; {SETTINGS}; set local search_path = "{schema}""#
+        );
+        connection.batch_execute(&beginning).await.map_err(Error::from)?;
         let sql = "select current_setting('server_encoding'), current_schema() is not null,
-                   to_regclass('progress') is not null";
-        let row = connection.query_one(sql, &[]).await.map_err(Error::from)?;
+                   (select count(to_regclass(name)) = 4 from unnest('{rows,changes,gaps,progress}'::text[]) name),
+                   to_regclass('rows') is not null";
+        let row = connection.query_typed_one(sql, &[]).await.map_err(Error::from)?;
         if row.try_get::<_, &str>(0)? != "UTF8" {
             return Err(Error::Refused("the database's encoding must be UTF8".to_owned()).into());
         }
@@ -70,32 +78,46 @@ impl Tables {
             let script = if row.try_get(1)? { tables.to_owned() } else { create + tables };
             connection.batch_execute(&script).await.map_err(Error::from)?;
         }
-        let tables = Self { connection, cursor: None, is_in_transaction: false };
         let prefixes = Vec::from_iter(prefixes.iter().cloned().map(storable));
-        let first = "insert into progress (prefixes) values ($1) on conflict do nothing";
-        tables.run(first, &[&prefixes]).await?;
-        let row = tables.connection.query_one("select prefixes, cursor from progress", &[]).await;
+        let tables =
+            Self { connection, beginning, prefixes, cursor: None, is_in_transaction: false };
+        let first = "insert into progress (prefixes) select $1 where not exists (select from progress) on conflict do nothing";
+        tables.run(first, &[&tables.prefixes]).await?;
+        // Until the first load has committed, the prefixes may be put right.
+        let unloaded =
+            "update progress set prefixes = $1 where resolved is null and prefixes <> $1";
+        tables.run(unloaded, &[&tables.prefixes]).await?;
+        if !row.try_get::<_, bool>(3)? {
+            tables.run("update progress set cursor = null", &[]).await?;
+        }
+        let row =
+            tables.connection.query_typed_one("select prefixes, cursor from progress", &[]).await;
         let row = row.map_err(Error::from)?;
         let kept: Vec<String> = row.try_get(0)?;
-        if kept != prefixes {
+        if kept != tables.prefixes {
             let advice = "give those, or another --schema, or drop this one";
             return Err(
                 Error::Refused(format!("it mirrors the prefixes {kept:?}; {advice}")).into()
             );
         }
+        tables.script("commit").await?;
         Ok(Self { cursor: row.try_get(1)?, ..tables })
     }
 
     async fn run(&self, sql: &str, parameters: &[&(dyn ToSql + Sync)]) -> Result<u64, Error> {
-        let silent = |_| Error::Unavailable("PostgreSQL did not answer in time".to_owned());
-        Ok(timeout(PATIENCE, self.connection.execute(sql, parameters)).await.map_err(silent)??)
+        patiently(self.connection.execute(sql, parameters)).await
+    }
+
+    /// It prepares no statement, so it may begin or end a transaction.
+    async fn script(&self, sql: &str) -> Result<(), Error> {
+        patiently(self.connection.batch_execute(sql)).await
     }
 
     async fn begin(&mut self) -> Result<()> {
         if !std::mem::replace(&mut self.is_in_transaction, true) {
-            self.run("begin isolation level read committed", &[]).await?;
-            let lock = "select from progress where cursor is not distinct from $1 for update";
-            let is_own = self.run(lock, &[&self.cursor]).await? == 1;
+            self.script(&self.beginning).await?;
+            let lock = "select from progress where cursor is not distinct from $1 and prefixes = $2 for update";
+            let is_own = self.run(lock, &[&self.cursor, &self.prefixes]).await? == 1;
             ensure!(is_own, "another mirror has written these tables; one is enough");
         }
         Ok(())
@@ -104,7 +126,7 @@ impl Tables {
     /// Drops what is not committed, and begins a transaction in which there are no rows.
     pub(super) async fn clear(&mut self) -> Result<()> {
         if std::mem::take(&mut self.is_in_transaction) {
-            self.run("rollback", &[]).await?;
+            self.script("rollback").await?;
         }
         self.begin().await?;
         // Unlike `truncate`, this lets readers go on with the old rows. It takes as long as it must.
@@ -154,8 +176,15 @@ impl Tables {
         }
         let advance = "update progress set cursor = $1, resolved = $2::text::timestamptz";
         self.run(advance, &[&cursor, &resolved]).await?;
-        self.run("commit", &[]).await?;
+        self.script("commit").await?;
         (self.cursor, self.is_in_transaction) = (Some(cursor), false);
         Ok(())
     }
+}
+
+async fn patiently<T>(
+    statement: impl Future<Output = Result<T, tokio_postgres::Error>>,
+) -> Result<T, Error> {
+    let silent = |_| Error::Unavailable("PostgreSQL did not answer in time".to_owned());
+    Ok(timeout(PATIENCE, statement).await.map_err(silent)??)
 }

@@ -170,3 +170,89 @@ async fn a_mirror_has_every_kind_of_key_by_the_export_and_by_the_feed_and_record
     let absent = format!("{}-absent", warehouse.url());
     beside(&lab.api, &["mirror", &absent, PATIENT]).await.fails_saying("does not exist");
 }
+
+#[tokio::test]
+async fn a_mirror_that_loads_amid_payments_logs_only_whole_ones() {
+    let (lab, warehouse) = tokio::join!(Lab::archived(), Warehouse::new());
+    let prefixes = ["--prefix=debit/", "--prefix=credit/", "--prefix=receipt/"];
+    let client = leaseflow_client::Client::connect([&lab.api.url]).await.unwrap();
+    let (sent, is_over) = (Cell::new(0), Cell::new(false));
+    let pay = async || {
+        let number = sent.replace(sent.get() + 1);
+        let (id, arguments) = (format!("pay-{number}"), payment(number));
+        let run = async || client.run_with_id("increment", &*arguments, &*id).await.ok();
+        eventually("a payment", run).await;
+    };
+    let paying = async {
+        while !is_over.get() {
+            pay().await;
+        }
+        pay().await;
+    };
+    let loading = async {
+        warehouse.catch_up(&lab, &prefixes).await.succeeds();
+        is_over.set(true);
+    };
+    tokio::join!(paying, loading);
+    warehouse.assert_comes_to_equal_an_export(&lab, &prefixes).await;
+    let shapes = "select string_agg(distinct shape, ',') from (
+        select concat(count(*), ' ', count(distinct cursor)) shape from mirror.changes group by id) it";
+    assert_eq!(warehouse.sql(shapes).await, "3 1");
+
+    warehouse.sql("drop table mirror.rows, mirror.gaps").await;
+    warehouse.assert_comes_to_equal_an_export(&lab, &prefixes).await;
+}
+
+/// A real one in transaction mode, whose clients all share one session.
+async fn pooler(
+    warehouse: &Warehouse,
+    folder: &TempDir,
+    port: u16,
+) -> (tokio::process::Child, String) {
+    let server: tokio_postgres::Config = warehouse.url().parse().unwrap();
+    let primary = Shard::all(&warehouse.servers).next().unwrap().primary().unwrap().url.clone();
+    let primary: tokio_postgres::Config = primary.parse().unwrap();
+    let (user, database) = (server.get_user().unwrap(), server.get_dbname().unwrap());
+    let settings = format!(
+        "[databases]\n{database} = host=127.0.0.1 port={} user={user}\n[pgbouncer]\nlisten_addr = 127.0.0.1\n\
+         listen_port = {port}\nunix_socket_dir =\nauth_type = any\npool_mode = transaction\ndefault_pool_size = 1\n\
+         ignore_startup_parameters = options\n",
+        primary.get_ports()[0]
+    );
+    let path = folder.path().join("pgbouncer.ini");
+    std::fs::write(&path, settings).unwrap();
+    let mut command = tokio::process::Command::new("pgbouncer");
+    command.env("PATH", format!("{}:/usr/sbin", std::env::var("PATH").unwrap()));
+    command.args(rustix::process::geteuid().is_root().then_some("--user=nobody"));
+    let running = command.arg("--quiet").arg(path).kill_on_drop(true).spawn().unwrap();
+    (running, format!("postgres://{user}@127.0.0.1:{port}/{database}?sslmode=disable"))
+}
+
+#[tokio::test]
+async fn mirrors_behind_a_pooler_keep_to_their_own_tables_and_leave_no_setting_for_its_other_clients()
+ {
+    let (lab, warehouse) = tokio::join!(Lab::archived(), Warehouse::new());
+    let (folder, ports) = (TempDir::new().unwrap(), Ports::reserve(1).unwrap());
+    let (_pooler, url) = pooler(&warehouse, &folder, ports.base()).await;
+    let mirror = async |name: &str| {
+        let flags = [format!("--schema={name}"), format!("--prefix={name}/")];
+        beside(&lab.api, &["mirror", &url, "--once", PATIENT, &flags[0], &flags[1]])
+            .await
+            .succeeds();
+    };
+    for number in 0..2 {
+        lab.api
+            .run("increment", serde_json::from_str::<Value>(&payment(number)).unwrap())
+            .await
+            .result();
+        tokio::join!(mirror("debit"), mirror("credit"));
+    }
+    for name in ["debit", "credit"] {
+        let kinds =
+            format!("select string_agg(distinct split_part(key, '/', 1), ',') from {name}.rows");
+        assert_eq!(warehouse.sql(&kinds).await, name);
+    }
+    let other = leaseflow_postgres::PlainConnection::open(&url).await.unwrap();
+    let path: String = other.query_typed_one("show search_path", &[]).await.unwrap().get(0);
+    assert_eq!(path, r#""$user", public"#);
+}
