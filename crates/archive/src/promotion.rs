@@ -39,6 +39,15 @@ impl Archive {
         self.check_is_mounted().await.map(|()| promoted)
     }
 
+    /// When that claim was written, by the clock of the archive's server.
+    pub async fn claimed_ms(&self) -> Result<Option<u64>, Error> {
+        let store = self.store.clone();
+        match self.place.threads.aside(async move { store.head(&PROMOTED.into()).await }).await? {
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            found => Ok(found?.last_modified.timestamp_millis().try_into().ok()),
+        }
+    }
+
     /// Whether that is `standby`. Fails if it is another.
     pub async fn is_claimed_by(&self, standby: &str) -> Result<bool, Error> {
         match self.promoted().await? {

@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::history::Times;
 use super::progress::{POLL_INTERVAL, current, tell};
+use super::replaced::End;
 use crate::clients::budget::{Loan, Purpose, RETRY_INTERVAL};
 use crate::clients::connection::Connection;
 use crate::clock::unix_ms;
@@ -46,6 +47,8 @@ pub(crate) struct Reader {
     cuts: BoxStream<'static, Result<Box<Lines>, Error>>,
     /// The rest of the cut that has been begun.
     cut: Option<Box<Lines>>,
+    /// Of the last cut that was begun.
+    date_ms: u64,
     /// For the lines that were last given, until more are asked for.
     loan: Loan,
 }
@@ -118,11 +121,26 @@ impl Reader {
                 }
             },
         };
-        let (end, cuts) =
-            ((!follows).then(|| (now.timeline, now.tick_max())), stream::empty().boxed());
+        let replaced = End::of(&shell, &archive).await?;
+        replaced.map_or(Ok(()), |it| it.check_has((cursor.timeline, cursor.tick())))?;
+        let last = replaced.and_then(|it| it.last).unwrap_or((now.timeline, now.tick_max()));
+        let (end, cuts) = ((!follows).then_some(last), stream::empty().boxed());
         let (cut, loan) = (None, shell.limits.feed_lines.lend(connection, Purpose::Stream));
         let (url, is_over) = (now.url, false);
-        Ok(Some(Self { shell, archive, url, cursor, filter, end, times, is_over, cuts, cut, loan }))
+        Ok(Some(Self {
+            shell,
+            archive,
+            url,
+            cursor,
+            filter,
+            end,
+            times,
+            is_over,
+            cuts,
+            cut,
+            date_ms: 0,
+            loan,
+        }))
     }
 
     /// Some whole lines, unless it has ended.
@@ -153,6 +171,7 @@ impl Reader {
                 }
                 cut => cut?,
             };
+            self.check_is_up_to_date().await?;
             if let Some((lines, rest)) = cut {
                 match rest {
                     Rest::More(cut) => self.cut = Some(cut),
@@ -179,6 +198,17 @@ impl Reader {
         }
     }
 
+    /// A follower takes each cut for the present, so it gets none that a standby may have outrun.
+    async fn check_is_up_to_date(&mut self) -> Result<(), Problem> {
+        if self.end.is_none()
+            && let Some(end) = End::of(&self.shell, &self.archive).await?
+        {
+            end.check_has((self.cursor.timeline, self.cursor.tick()))?;
+            end.check_was_alone(self.date_ms)?;
+        }
+        Ok(())
+    }
+
     async fn step(&mut self) -> Result<Option<(Vec<u8>, Rest)>, Error> {
         self.loan.resize(0, LINES_BYTES_MAX);
         let cut = match self.cut.take() {
@@ -186,6 +216,7 @@ impl Reader {
             begun => begun,
         };
         let Some(cut) = cut else { return Ok(None) };
+        self.date_ms = cut.unix_ms;
         if cut.unix_ms > self.times.until_ms {
             self.is_over = true;
             return Ok(None);

@@ -11,7 +11,8 @@
 //! | `scans` | Each worker's share of that scan |
 //! | `feed` | Reading the change feed for a client |
 //! | `history` | Reading one key's history, and its past values |
-//! | `indexing` | Each worker's share of making the index for that |
+//! | `replaced` | Where those two end, once a standby has been promoted |
+//! | `indexing` | Each worker's share of making the index for histories |
 //! | `revocations` | Waiting until it has a revocation |
 //! | `setting` | Turning the archive on and off |
 //! | `progress` | Asking the store how it stands |
@@ -26,6 +27,7 @@ pub(crate) mod indexing;
 pub(crate) mod keeper;
 mod mending;
 pub(crate) mod progress;
+mod replaced;
 pub(crate) mod revocations;
 pub(crate) mod scans;
 pub(crate) mod setting;

@@ -21,6 +21,7 @@ mod needs;
 mod operations;
 mod prometheus;
 mod repeats;
+mod replaced;
 mod restore;
 mod sign_on;
 mod spelling;
@@ -34,6 +35,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use axum::http::{Method, StatusCode, Uri};
+use axum::middleware::from_fn_with_state;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get, post, put};
 use axum::{Extension, Router};
@@ -248,6 +250,7 @@ fn router(shell: Arc<Shell>) -> Router {
         .fallback(spelling::no_such_call)
         .method_not_allowed_fallback(wrong_method)
         .layer(Extension(sign_on::SignOn::new()))
+        .layer(from_fn_with_state(shell.clone(), replaced::gate))
         .with_state(shell)
 }
 

@@ -24,6 +24,7 @@ use leaseflow_protocol::collection::is_collection;
 use leaseflow_protocol::expiry::is_unexpired;
 use leaseflow_protocol::feed::Transaction;
 use leaseflow_protocol::history::{DEFAULT_SPAN_MS, Gap, Line, Page, PastValue};
+use leaseflow_protocol::load::REPLACED;
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::Shard;
 use leaseflow_protocol::time::{Tick, Timeline};
@@ -33,6 +34,7 @@ use self::lines::Step;
 use self::values::Past;
 use super::feed::{if_on, not_kept};
 use super::progress::{POLL_INTERVAL, current};
+use super::replaced::End;
 use crate::shell::Shell;
 
 /// A page ends with the line that brings its values to this.
@@ -48,6 +50,7 @@ struct Source {
     /// No commit that was acknowledged by then is after this cut.
     end: (Timeline, Tick),
     wall_ms: u64,
+    replaced: Option<End>,
 }
 
 impl Source {
@@ -57,8 +60,10 @@ impl Source {
         let (archive, shards) = (shell.uploads.open(&now).await?, shell.store.layout().shards());
         // An archive that takes no writes can still be read.
         archive.want_index().await.ok();
-        let end = (now.timeline, now.tick_max());
-        let mut source = Self { archive, shards: shards.collect(), kept: Vec::new(), end, wall_ms };
+        let replaced = End::of(shell, &archive).await?;
+        let end = replaced.and_then(|it| it.last).unwrap_or((now.timeline, now.tick_max()));
+        let mut source =
+            Self { archive, shards: shards.collect(), kept: Vec::new(), end, wall_ms, replaced };
         source.await_more(shell).await?;
         Ok(source)
     }
@@ -172,6 +177,7 @@ pub(crate) async fn page(
     source.end = after.and_then(|it| it.end).map_or(source.end, |end| end.min(source.end));
     let after = after.map(|it| it.after);
     let (cursor, since_ms) = (source.start(after, times).await?, times.since_ms.unwrap_or(0));
+    source.replaced.map_or(Ok(()), |it| it.check_has((cursor.timeline, cursor.tick())))?;
     let (lines, steps, bytes_left) = (Vec::new(), Vec::new(), PAGE_BYTES);
     let mut reader = Reader { source, key, since_ms, cursor, lines, steps, lines_left, bytes_left };
     loop {
@@ -185,6 +191,13 @@ pub(crate) async fn page(
     let (timeline, last) = reader.source.end;
     let next =
         reader.is_full().then(|| format!("{}.{}", reader.cursor, Cursor::after(timeline, last)));
+    if let Some(End { alone_until_ms, .. }) = reader.source.replaced
+        && next.is_none()
+        && times.until_ms > alone_until_ms
+    {
+        let until_ms = times.until_ms.min(reader.source.wall_ms).max(alone_until_ms);
+        reader.note_gap(reader.cursor, [alone_until_ms, until_ms], REPLACED).await?;
+    }
     Ok(Page { lines: reader.lines, next })
 }
 
@@ -312,6 +325,7 @@ pub(crate) async fn value_at(shell: &Shell, key: Key, at_ms: u64) -> Result<Past
             spelled_time(source.wall_ms)
         ));
     }
+    source.replaced.map_or(Ok(()), |it| it.check_was_alone(at_ms))?;
     while !source.is_whole_until(at_ms) {
         source.await_more(shell).await?;
     }

@@ -43,8 +43,16 @@ async fn a_primary_that_is_cut_off_from_its_archive_stops_once_its_standby_is_pr
     eventually(async || new.client.standby().await.unwrap().stage == Stage::Following).await;
     assert!(!promote_with(&new, Consent::DataLoss).await);
     assert!(!pays(&old.node).await, "both serve");
-    for path in ["/readyz", "/v1/keys/a", "/v1/keys?prefix=", "/v1/export"] {
+    for path in
+        ["/readyz", "/v1/keys/a", "/v1/keys?prefix=", "/v1/export", "/v1/leases/a", "/v1/changes"]
+    {
         assert!(has_lapsed(&old.node, path).await, "{path}");
+    }
+    for (method, path) in
+        [("POST", "/v1/deployments"), ("PUT", "/v1/id-window"), ("POST", "/v1/topics/t/peek")]
+    {
+        let response = old.node.call(method.parse().unwrap(), path, &[], "{}").await;
+        assert!(response.status == 503 && response.text.contains("--abandon-standby"), "{path}");
     }
     assert!(old.node.metric("leaseflow_archive_lease_age_seconds").await >= 30.0);
     assert_eq!(new.add(&["a"]).await, [1]);

@@ -5,6 +5,7 @@ mod incarnations;
 mod lagging;
 mod later_shards;
 mod leases;
+mod old_primary;
 mod reopening;
 
 use std::fs;
