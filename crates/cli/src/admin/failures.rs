@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use leaseflow_protocol::failure::{FAILURE_CODES, Failure};
+use leaseflow_protocol::id::unquoted;
 use leaseflow_protocol::overview::Overview;
 
 use crate::output;
@@ -49,7 +50,10 @@ impl Filter {
     pub(crate) fn admits(&self, failure: &Failure) -> bool {
         self.workflow.as_ref().is_none_or(|name| *name == failure.workflow)
             && self.deployment.is_none_or(|number| number == failure.deployment.0)
-            && (self.id.is_none() || self.id == failure.id)
+            && self
+                .id
+                .as_deref()
+                .is_none_or(|id| failure.id.as_deref().map(unquoted) == Some(unquoted(id)))
     }
 
     /// How many it would admit, at least, of all since the workers started.

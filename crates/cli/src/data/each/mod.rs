@@ -71,6 +71,8 @@ fn more_arguments(text: &str) -> Result<String> {
 fn job_id(text: &str) -> Result<String> {
     let is_good = is_id(text) && text.len() <= JOB_ID_BYTES_MAX;
     ensure!(is_good, "it must be 1 to {JOB_ID_BYTES_MAX} visible ASCII characters");
+    // The quotes would end up inside each key's id, where they make it another.
+    ensure!(leaseflow_protocol::id::unquoted(text) == text, "leave its quotes out");
     Ok(text.to_owned())
 }
 
