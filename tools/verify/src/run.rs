@@ -163,7 +163,7 @@ async fn record(args: &Args, seed: u64, dir: &Path, recorder: &Recorder) -> Resu
     load.open_banks().await?;
     let bulk = Bulk::new(&urls, credentials, args.bulk_rate)?;
     let posts = Posts::new(&urls, credentials, args.post_rate)?;
-    let deadlines = Deadlines::new(&urls, credentials)?;
+    let deadlines = Deadlines::new(&urls, credentials, !args.url.is_empty())?;
     let watchers = Watchers::new(&urls, credentials)?;
     let watching = watchers.start(recorder);
     let guests = Guests::new(&urls, own.as_ref(), recorder).await?;

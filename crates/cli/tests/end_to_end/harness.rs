@@ -137,7 +137,8 @@ impl Api {
     pub(crate) async fn settle(&self, request: RequestBuilder) -> Reply {
         eventually("an outcome", async || {
             let reply = Reply::to(request.try_clone().unwrap()).await;
-            (![429, 500, 503, 504].contains(&reply.status)).then_some(reply)
+            let is_unknown = reply.status == 500 && reply.body["status"] == "unknown";
+            (!is_unknown && ![429, 503, 504].contains(&reply.status)).then_some(reply)
         })
         .await
     }

@@ -94,10 +94,14 @@ async fn a_listing_goes_on_in_long_pages_which_end_at_a_mebibyte() {
 async fn a_split_counter_is_listed_as_one_number() {
     let (cluster, mut total) = (TestCluster::start().await, 0);
     eventually("the counter is split", async || {
-        let mut is_split = false;
-        for worker in cluster.workers.iter().cycle().take(32) {
+        // Together, since only a key that is used often is split.
+        let collect = async |worker: &Api| {
             worker.run("collect", json!({"key": "fees", "amount": 7})).await.result();
-            total += 7;
+        };
+        futures::future::join_all(cluster.workers.iter().cycle().take(32).map(collect)).await;
+        total += 32 * 7;
+        let mut is_split = false;
+        for worker in &cluster.workers {
             let metrics = worker.request(Method::GET, "/metrics").send().await.unwrap();
             is_split |= metrics.text().await.unwrap().contains("splits_total 1");
         }
@@ -130,8 +134,11 @@ async fn each_does_every_key_once_though_it_is_killed() {
     let mut slow = Command::new(BINARY);
     slow.args(each).args(["--parallel", "8"]).current_dir(place.path("")).stderr(Stdio::null());
     let mut slow = slow.spawn().unwrap();
-    let is_under_way = async || worker.get("visits").await.filter(|it| it.as_u64() > Some(2100));
-    eventually("a third page", is_under_way).await;
+    // Into the third page, however slowly it gets there.
+    for visits in (100..=2100).step_by(100) {
+        let is_past = async || worker.get("visits").await.filter(|it| it.as_u64() > Some(visits));
+        eventually("more visits", is_past).await;
+    }
     slow.kill().and_then(|()| slow.wait()).unwrap();
     let resumed = run(&[]);
     assert!(resumed.code == Some(3) && resumed.stderr.contains("resumes at \"k:0"), "{resumed:?}");
@@ -147,6 +154,7 @@ async fn each_does_every_key_once_though_it_is_killed() {
     assert_all(3);
     assert_eq!(worker.get("l").await, Some(json!(0)));
     run(&["--id", "twice"]).fails_saying("use a new id");
+    run(&["--id", r#""twice""#]).fails_saying("leave its quotes out");
     run(&["--args", "[]"]).fails_saying("not an object");
     let absent = ["each", "k:", "--run", "absent", "--url", &worker.url];
     leaseflow(&place.path(""), &absent).fails_saying("no workflow named");

@@ -456,6 +456,13 @@ fn a_burst_that_is_too_much_for_room_that_grows_is_refused_too() {
     assert!(drain_slowly(30_000, |_| {}) > 0);
 }
 
+#[test]
+fn no_burst_between_those_two_times_out() {
+    for jobs in [2000, 4000, 8000, 16_000] {
+        assert!(drain_slowly(jobs, |_| {}) < jobs, "none of {jobs} was served");
+    }
+}
+
 /// Gives how many were refused. All the others must be served.
 fn drain_slowly(jobs: usize, adjust: fn(&mut crate::Config)) -> usize {
     let mut world = World::with(|config| {

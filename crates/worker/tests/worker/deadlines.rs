@@ -155,8 +155,8 @@ async fn a_later_page_has_a_key_whose_deadline_was_put_off_only_in_a_journal() {
     assert!(rest().await == ["renewed"] || !has_lasted);
 }
 
-/// Either may come first, but a key that was left out must stay gone.
-async fn agrees_with_a_waiting_renewal(path: &str) -> bool {
+/// Either may come first, but a key that was left out must stay gone. Says whether the renewal waited.
+async fn assert_agrees_with_a_renewal(path: &str) -> bool {
     let names_gate = |it: &Request| {
         matches!(it, Request::Records(..))
             && format!("{it:?}").contains(&format!("{:?}", Key::user("gate")))
@@ -172,18 +172,28 @@ async fn agrees_with_a_waiting_renewal(path: &str) -> bool {
         eventually(async || unix_ms() > deadline_ms + 1500).await;
         gate.send_replace(Gate::Open);
     };
-    let (renewal, is_shown, ()) =
-        tokio::join!(node.run("renew", "r", r#"["hold"]"#), reading, opening);
-    renewal.json()["result"] == is_shown
+    let renewing = async {
+        let is_in_time = unix_ms() < deadline_ms;
+        let renewal = node.run("renew", "r", r#"["hold"]"#).await;
+        (renewal, is_in_time && unix_ms() > deadline_ms + 1500)
+    };
+    let ((renewal, has_waited), is_shown, ()) = tokio::join!(renewing, reading, opening);
+    assert!(renewal.json()["result"] == is_shown, "{path} left it out");
+    has_waited
 }
 
-/// On a slow machine a renewal may be too late to wait, so there are many rounds.
+/// On a slow machine a renewal may be too late to wait, so only the rounds in which it did count.
+/// Few run at once, since each starts a worker with all its threads.
 async fn assert_agrees(paths: [&str; 2]) {
-    let round =
-        async |path| assert!(agrees_with_a_waiting_renewal(path).await, "{path} left it out");
-    for _ in 0..2 {
-        join_all(paths.repeat(5).into_iter().map(round)).await;
+    let mut waits = 0;
+    for _ in 0..50 {
+        let rounds = join_all(paths.repeat(2).into_iter().map(assert_agrees_with_a_renewal)).await;
+        waits += rounds.into_iter().filter(|has_waited| *has_waited).count();
+        if waits >= 20 {
+            return;
+        }
     }
+    panic!("only {waits} renewals waited");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -133,7 +133,9 @@ class Outages:
 
 
 def check(options):
-    flags = ["--record-groups", 2, "--threads", 2, "--cache-mib", 96]
+    threads = random.choice([2, 4, 16])
+    print(f"each store node has {threads} threads")
+    flags = ["--record-groups", 2, "--threads", threads, "--cache-mib", 96]
     flags += ["--replicas", options.replicas] if options.replicas else []
     with Rig(options.stores, options.file_system, flags) as rig:
         if options.no_sync:

@@ -25,15 +25,22 @@ const KEY_COUNTS: [u32; 2] = [2, 4096];
 pub(crate) struct Deadlines {
     prefix: String,
     workers: Vec<Connection>,
+    /// Only those of a cluster that somebody else has started can be.
+    may_have_wrong_clocks: bool,
     judged: Mutex<(Lives, Findings)>,
 }
 
 impl Deadlines {
-    pub(crate) fn new(urls: &[String], credentials: &Credentials) -> Result<Self> {
+    pub(crate) fn new(
+        urls: &[String],
+        credentials: &Credentials,
+        may_have_wrong_clocks: bool,
+    ) -> Result<Self> {
         let connect = |url: &String| Ok(Connection::new_with(url, credentials)?);
         Ok(Self {
             prefix: format!("verify-{:08x}-", rand::random::<u32>()),
             workers: urls.iter().map(connect).collect::<Result<_>>()?,
+            may_have_wrong_clocks,
             judged: Mutex::default(),
         })
     }
@@ -70,9 +77,11 @@ impl Deadlines {
         let passed_ms = unix_ms() + TOLERANCE_MS;
         let (lives, findings) = &mut *self.judged.lock();
         match serde_json::from_slice::<Option<Sighting>>(testimony) {
-            Ok(Some(seen)) => {
+            Ok(Some(mut seen)) => {
                 recorder.count(Feature::Expiry, seen.found.is_none().into());
-                let seen = Sighting { now_ms: reached_ms(seen.now_ms, sent_ms, passed_ms), ..seen };
+                if self.may_have_wrong_clocks {
+                    seen.now_ms = reached_ms(seen.now_ms, sent_ms, passed_ms);
+                }
                 lives.observe(seen, [sent_us, recorder.now_us()], passed_ms, findings);
             }
             Ok(None) => {}

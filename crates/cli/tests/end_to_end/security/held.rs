@@ -170,7 +170,8 @@ async fn a_worker_that_was_stopped_through_a_revocation_gives_the_token_nothing(
     stores().for_each(|node| node.resume().unwrap());
     for reply in join_all(held).await {
         let Reply { status, body, .. } = reply.unwrap();
-        assert!(matches!(status, 401 | 500 | 503 | 504), "{status}: {body}");
+        let is_unknown = status == 500 && body["status"] == "unknown";
+        assert!(is_unknown || matches!(status, 401 | 503 | 504), "{status}: {body}");
     }
     test.cluster.wait_until_ready().await.unwrap();
     assert_eq!(operator.get("loot").await, None);
@@ -231,9 +232,13 @@ async fn each_batched_call_keeps_its_own_timeout_while_a_secured_store_is_silent
     let test = Secured::start().await;
     let api = test.api("worker-0", Some(&test.token("app", "admin")));
     let stores = || test.cluster.nodes().iter().filter(|node| node.role == Role::Store);
-    let request = api.request(Method::GET, "/v1/batch").header("connection", "upgrade");
-    let response = request.header("upgrade", UPGRADE).send().await.unwrap();
-    let (source, mut sink) = tokio::io::split(response.upgrade().await.unwrap());
+    // A worker that cannot check the token just now turns the connection away.
+    let response = eventually("an upgrade", async || {
+        let request = api.request(Method::GET, "/v1/batch").header("connection", "upgrade");
+        let response = request.header("upgrade", UPGRADE).send().await.unwrap();
+        (![503, 504].contains(&response.status().as_u16())).then_some(response)
+    });
+    let (source, mut sink) = tokio::io::split(response.await.upgrade().await.unwrap());
     let mut returns = Reader::new(source, FRAME_BYTES_MAX);
     eventually("answers in time", async || {
         // The store has then answered the worker's last question about the tokens.
