@@ -5,11 +5,14 @@ CARGO_FLAGS := --release --workspace --locked
 DEMO_RATE ?= $(shell echo $$((500 * $$(nproc))))
 PYTHON := $(CURDIR)/target/python/bin/python
 PYTHON_READY := target/python/installed
+CARGO_TEST := cargo test $(CARGO_FLAGS) --no-fail-fast
+# Every crate's integration tests, and those of them that start no server.
+SUITES := $(basename $(notdir $(patsubst %/main.rs,%,$(wildcard $(foreach it,crates tools,$(it)/*/tests/*.rs $(it)/*/tests/*/main.rs)))))
+LOGIC_SUITES := handshake machines protocol runtime
 
 export PATH := $(PATH):$(or $(CARGO_HOME),$(HOME)/.cargo)/bin
 
-.PHONY: build optimized demo dist dist-test quick test test-rust test-typescript test-python test-go test-java test-chart program-for-tests planted promises audit setup
-.NOTPARALLEL:
+.PHONY: build optimized demo dist dist-test quick test lint-rust test-rust test-logic test-commands test-promises test-nodes test-clients test-typescript test-python test-go test-java test-chart program-for-tests planted promises audit setup
 
 ## Leaves the one program at target/release/leaseflow.
 build: setup
@@ -38,15 +41,40 @@ quick: setup
 	cargo test --locked --profile quick --tests $(addprefix -p leaseflow-,protocol machines engine promotion) $(ONLY)
 
 ## Formatting, lints and every test.
-test: test-rust test-typescript test-python test-go test-java test-chart
+# The tests that start processes mostly wait, and each of their suites keeps to a share of the cores.
+# So those suites run side by side, once all that would compete with them for the CPU is done.
+test:
+	$(MAKE) lint-rust program-for-tests node_modules $(PYTHON_READY)
+	@scripts/setup helm
+	$(MAKE) test-logic
+	$(MAKE) --jobs --keep-going --output-sync=recurse test-commands test-promises test-nodes test-clients
 
-# The tests of traces import zod.
-test-rust: setup node_modules
-	@scripts/setup servers
+test-rust:
+	$(MAKE) lint-rust test-logic
+	$(MAKE) --jobs --keep-going --output-sync=recurse test-commands test-promises test-nodes
+
+lint-rust: setup
 	cargo fmt --all --check
 	tools/planted/run --check
 	cargo clippy $(CARGO_FLAGS) --all-targets -- -D warnings
-	cargo test $(CARGO_FLAGS)
+
+# The tests of traces import zod.
+test-logic: program-for-tests node_modules
+	$(CARGO_TEST) --lib --bins $(addprefix --test ,$(LOGIC_SUITES))
+	$(CARGO_TEST) --doc
+
+test-commands: program-for-tests node_modules
+	$(CARGO_TEST) --test end_to_end
+
+test-promises: program-for-tests
+	$(CARGO_TEST) --test promises
+
+test-nodes: program-for-tests
+	$(CARGO_TEST) $(addprefix --test ,$(filter-out $(LOGIC_SUITES) end_to_end promises,$(SUITES)))
+
+# One after another, since some use fixed ports.
+test-clients: program-for-tests node_modules
+	$(MAKE) --jobs=1 test-typescript test-python test-go test-java test-chart
 
 ## The TypeScript SDK, the dashboard in a browser, the examples, the tutorial and the OpenAPI description.
 test-typescript: program-for-tests node_modules
@@ -80,6 +108,7 @@ test-chart: program-for-tests $(PYTHON_READY)
 
 # Built as `cargo test` builds it, so that nothing is compiled twice.
 program-for-tests: setup
+	@scripts/setup servers
 	@scripts/setup sdks
 	cargo test $(CARGO_FLAGS) --no-run --quiet
 
