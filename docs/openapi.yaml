@@ -447,6 +447,10 @@ paths:
       x-scope: monitor
       summary: The latest trial, whether it is open or not
       parameters:
+        - name: current
+          in: query
+          description: Whether every live worker must first report what it has found.
+          schema: { type: boolean, default: false }
         - $ref: "#/components/parameters/Timeout"
       responses:
         "200": { $ref: "#/components/responses/LatestTrial" }

@@ -449,4 +449,10 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [A leader truncated committed entries of a forked log, before the fork was found](r3-forked-log-is-truncated.md)
 - [What these fixes cost](r3-what-the-fixes-cost.md)
 - [A query was refused, though another copy paid under its id](r3-query-refused-though-its-id-paid.md)
+- [A workflow's own abort was taken for a failure, and a trial made the payment](r5-4-own-abort-is-taken-for-a-failure.md)
+- [A trial's check passed code that was never compared, and its counts were wrong](r5-4-check-passes-untried-code.md)
+- [A plain deploy stopped a newer trial, and a timer was used up on a query](r5-4-deploy-stops-a-trial-and-timer-runs-a-query.md)
+- [After a promotion, readers stayed on the old primary, and looked healthy](r5-3-readers-stay-on-the-old-primary.md)
+- [A mirror logged half transactions, and behind a pooler wrote in another's tables](r5-3-mirror-logs-halves-and-strays.md)
+- [Two commands took an id in quotes for another id](r5-quoted-id-in-commands.md)
 - [The feed gave nothing for a time that was no longer kept](r3-feed-until-a-pruned-time.md)

@@ -31,6 +31,11 @@ impl Client {
         self.call(Method::GET, "/v1/trial", "").await
     }
 
+    /// The same, once every live worker has reported what it has found.
+    pub async fn current_trial(&self) -> Result<LatestTrial, Error> {
+        self.call(Method::GET, "/v1/trial?current=true", "").await
+    }
+
     /// Changes a trial's share, and returns once every worker goes by that.
     pub async fn set_trial(&self, trial: DeploymentId, percent: u8) -> Result<LatestTrial, Error> {
         let condition = Some((SEEN_REVISION_HEADER, self.view().await?.revision));

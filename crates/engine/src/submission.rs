@@ -1,5 +1,7 @@
 //! A command, checked and ready for the engine.
 
+use std::sync::Arc;
+
 use leaseflow_protocol::access::Bearer;
 use leaseflow_protocol::collection::{Entry, Range, is_collection};
 use leaseflow_protocol::expiry::{ClockLag, DEADLINE_MS_MAX, StoreTime, split_deadline};
@@ -19,6 +21,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::command::Command::{self, Client};
 use crate::decision::Decision;
+use crate::execute::Tried;
 use crate::ids::Priority;
 use crate::layers::collections::{collection_of_page, is_sound_page};
 use crate::layers::counters::Split;
@@ -59,9 +62,9 @@ pub struct Submission {
     /// The time and lag that this worker has given it anew (`execute/dating.rs`). It keeps its priority.
     #[serde(skip)]
     pub(crate) new_date: Option<(u64, ClockLag)>,
-    /// How often a trial's runs of it have missed on this worker (`execute/trial.rs`).
+    /// How far a trial has got with it on this worker.
     #[serde(skip)]
-    pub(crate) trial_misses: u8,
+    pub(crate) tried: Option<Arc<Tried>>,
 }
 
 impl Submission {
@@ -133,7 +136,7 @@ impl Submission {
             is_timed: false,
             lag: ClockLag::NONE,
             new_date: None,
-            trial_misses: 0,
+            tried: None,
         })
     }
 

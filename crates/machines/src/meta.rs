@@ -118,6 +118,7 @@ impl Meta {
             MetaRequest::Trial(request) => match &**request {
                 TrialRequest::Begin { by, .. }
                 | TrialRequest::Set { by, .. }
+                | TrialRequest::DeployUnlessOpen { by, .. }
                 | TrialRequest::End { by, .. } => by,
                 TrialRequest::Status | TrialRequest::Report { .. } => return false,
             },
@@ -198,15 +199,10 @@ impl Meta {
                 Reply::Done
             }
             MetaRequest::Deploy { code, nonce, note, replaces, .. } => {
-                let current = self.deployments.front().map(|it| it.id).unwrap_or_default();
-                match self.deployments.iter().find(|known| known.nonce == nonce) {
-                    Some(repeated) => Reply::Deployed(repeated.id),
-                    None if replaces.is_some_and(|id| id != current) => Reply::Done,
-                    None => {
-                        self.close_trial(TrialState::Stopped, wall_ms);
-                        Reply::Deployed(self.deploy(digest_of(&code), code, nonce, note, wall_ms))
-                    }
-                }
+                self.answer_to_stale_deploy(nonce, replaces).unwrap_or_else(|| {
+                    self.close_trial(TrialState::Stopped, wall_ms);
+                    Reply::Deployed(self.deploy(digest_of(&code), code, nonce, note, wall_ms))
+                })
             }
             MetaRequest::Trial(request) => self.apply_to_trial(*request, wall_ms, digest_of),
             MetaRequest::Code(id) => self.code(id),
@@ -287,6 +283,15 @@ impl Meta {
         }
         let tenure = self.membership.begin(profile, nonce, &numbers);
         tenure.map_or(Reply::Done, |tenure| Reply::Begun(tenure, self.view()))
+    }
+
+    /// `None` unless it is a repeat, or was to replace a deployment that is no longer current.
+    fn answer_to_stale_deploy(&self, nonce: u64, replaces: Option<DeploymentId>) -> Option<Reply> {
+        let current = self.deployments.front().map(|it| it.id).unwrap_or_default();
+        match self.deployments.iter().find(|known| known.nonce == nonce) {
+            Some(repeated) => Some(Reply::Deployed(repeated.id)),
+            None => replaces.is_some_and(|id| id != current).then_some(Reply::Done),
+        }
     }
 
     fn deploy(

@@ -9,11 +9,40 @@ use serde::{Deserialize, Serialize};
 use crate::Value;
 use crate::limits::VALUE_BYTES_MAX;
 use crate::membership::DeploymentId;
+use crate::request::Outcome;
 
-/// The abort codes that mean a bug in the workflow.
-pub const FAILURE_CODES: [&str; 2] = ["exception", "limit_exceeded"];
+/// The codes of failures. A workflow may abort with one by choice too, so only a [`Fault`] shows a failure.
+pub const FAILURE_CODES: [&str; 2] = [Fault::Exception.code(), Fault::Limit.code()];
 /// A topic that consumers read like any other, and that no workflow may emit to.
 pub const DEAD_LETTERS: &str = "leaseflow.dead-letters";
+
+/// Why a run was aborted, though it did not call `abort`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    /// It threw, or did what workflows cannot do.
+    Exception,
+    /// It passed a limit, and so may have taken very long.
+    Limit,
+    /// Its schema did not take the arguments, but might take another copy's. That is the caller's
+    /// mistake, so it leaves no dead letter.
+    Arguments,
+}
+
+impl Fault {
+    /// The code of its abort.
+    pub const fn code(self) -> &'static str {
+        match self {
+            Self::Exception => "exception",
+            Self::Limit => "limit_exceeded",
+            Self::Arguments => "invalid_arguments",
+        }
+    }
+
+    /// What the caller is told.
+    pub fn outcome(self, message: String) -> Outcome {
+        Outcome::Aborted { code: self.code().to_owned(), message }
+    }
+}
 
 /// One failed run.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

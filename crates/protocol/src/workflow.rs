@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::collection::{Entry, Misuse, Range, SortKey};
 use crate::expiry::StoreTime;
-use crate::failure::Failure;
+use crate::failure::{Failure, Fault};
 use crate::limits::TOPIC_BYTES_MAX;
 use crate::membership::DeploymentId;
 use crate::number::whole_number;
@@ -243,8 +243,10 @@ pub fn count_of(value: Option<&[u8]>) -> Result<i128, NotACounter> {
 /// How a run of user code ended.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Ending {
-    /// It returned, aborted, threw, or passed a limit that the runner enforces.
+    /// It returned, or called `abort` with any code at all.
     Finished(Outcome),
+    /// It was aborted against its will, with this message.
+    Failed(Fault, String),
     /// The transaction said [`Stop`].
     Stopped,
     /// There is no such workflow, so nothing ran.

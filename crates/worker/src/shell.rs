@@ -1,6 +1,6 @@
 //! What all of one worker's tasks and threads share.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use leaseflow_engine::{Queues, Quotas};
@@ -17,6 +17,7 @@ use leaseflow_protocol::version::Versions;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
+use crate::admin::trials::Reporter;
 use crate::archive::holding::Holder;
 use crate::clients::budget::Budget;
 use crate::clients::denials::Denials;
@@ -48,6 +49,8 @@ pub(crate) struct Shell {
     pub(crate) tasks: Tasks,
     pub(crate) offload: Arc<Offload>,
     pub(crate) sandboxes: Arc<Sandboxes>,
+    /// That of the latest trial, until it has sent its last report.
+    pub(crate) trial_reporter: Mutex<Weak<Reporter>>,
     pub(crate) memory: MemoryBudget,
     pub(crate) limits: ConcurrencyLimits,
     pub(crate) peers: Peers,

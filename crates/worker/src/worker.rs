@@ -217,6 +217,7 @@ fn start_shell(
         None => config.transport.is_secured().then(Keyring::default),
     };
     let shell = Arc::new(Shell {
+        trial_reporter: Default::default(),
         offload: Arc::new(offload.for_tasks(tasks.clone())),
         sandboxes: Arc::new(Sandboxes::new(config.intake_threads() + 2, config.executors, &queues)),
         queues,

@@ -205,6 +205,15 @@ pub async fn only_a_promotion_makes_a_trials_code_current(store: &dyn Store) {
     deploy_old_code(store, 2).await;
     begin_trial(store, 2, 3).await;
     assert!(matches!(begin_trial(store, 2, 4).await, Reply::Refused(_)));
+    let deploy_plainly = |nonce| {
+        let (code, note, replaces) = ("other".into(), Note::default(), None);
+        ask_of_trial(
+            store,
+            TrialRequest::DeployUnlessOpen { code, nonce, note, replaces, by: None },
+        )
+    };
+    assert!(matches!(deploy_plainly(8).await, Reply::Refused(_)));
+    assert_eq!(trial_after(store, TrialRequest::Status).await.state, TrialState::Open);
     assert_eq!(deploy_old_code(store, 5).await, Reply::Deployed(DeploymentId(3)));
     assert_eq!(promote(2).await.state, TrialState::Stopped);
     assert!(matches!(begin_trial(store, 2, 6).await, Reply::Refused(_)));
@@ -213,6 +222,10 @@ pub async fn only_a_promotion_makes_a_trials_code_current(store: &dyn Store) {
     assert_eq!(current().await, Reply::Code(Some("old".into())));
     assert_eq!(promote(4).await.ended_by, Some(DeploymentId(4)));
     assert_eq!(current().await, Reply::Code(Some("new".into())));
+    assert_eq!(deploy_plainly(9).await, Reply::Deployed(DeploymentId(5)));
+    begin_trial(store, 6, 10).await;
+    assert_eq!(deploy_plainly(9).await, Reply::Deployed(DeploymentId(5)), "it is a repeat");
+    assert_eq!(current().await, Reply::Code(Some("other".into())));
 }
 
 /// The list of tokens is replaced only over the revision that the change was made from.

@@ -7,6 +7,7 @@
 use std::ops::Range;
 
 use leaseflow_protocol::expiry::StoreTime;
+use leaseflow_protocol::failure::Fault;
 use leaseflow_protocol::membership::DeploymentId;
 use leaseflow_protocol::request::{Operation, Outcome};
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Stop, Transaction};
@@ -21,7 +22,7 @@ use crate::shelves;
 
 const WORKFLOW: &str = "program";
 pub(crate) const QUERY: &str = "query";
-const LIMIT_EXCEEDED: &str = "limit_exceeded";
+const LIMIT_EXCEEDED: &str = Fault::Limit.code();
 /// What is in an account that has never been written.
 pub(crate) const OPENING_BALANCE: u64 = 100;
 
@@ -195,6 +196,19 @@ pub(crate) fn passed_a_limit(run: &Run) -> bool {
     matches!(&run.outcome, Some(Outcome::Aborted { code, .. }) if code == LIMIT_EXCEEDED)
 }
 
+/// These workflows never choose the code of a failure, so an outcome with one stands for that.
+fn ending_of(outcome: Outcome) -> Ending {
+    match outcome {
+        Outcome::Aborted { code, message } if code == LIMIT_EXCEEDED => {
+            Ending::Failed(Fault::Limit, message)
+        }
+        Outcome::Aborted { code, message } if code == Fault::Exception.code() => {
+            Ending::Failed(Fault::Exception, message)
+        }
+        outcome => Ending::Finished(outcome),
+    }
+}
+
 impl Runner for History {
     fn keys(&mut self, invocation: Invocation<'_>) -> Vec<Key> {
         let names = posts::keys(invocation)
@@ -208,7 +222,7 @@ impl Runner for History {
         self.has_backtrace = ended.is_some();
         let look = |look: Look| look.run(invocation.now_unix_ms, self, transaction);
         if let Some(ended) = ended.or_else(|| Look::of(invocation).map(look)) {
-            return ended.map_or(Ending::Stopped, Ending::Finished);
+            return ended.map_or(Ending::Stopped, ending_of);
         }
         let Arguments { request, program, padding_bytes, .. } =
             Arguments::parse(invocation.arguments);
@@ -227,7 +241,7 @@ impl Runner for History {
             }
         });
         self.runs.push(Run { outcome: outcome.clone(), ..noted.run });
-        outcome.map_or(Ending::Stopped, Ending::Finished)
+        outcome.map_or(Ending::Stopped, ending_of)
     }
 
     fn store_time(&self) -> StoreTime {

@@ -1,7 +1,6 @@
 //! `leaseflow trial`: judging and ending the trial that `deploy --trial` began.
 
 use std::io::{self, Write};
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use leaseflow_client::Client;
@@ -13,8 +12,6 @@ use crate::output;
 use crate::remote::Remote;
 use crate::terminal::{printable, time};
 
-/// Workers report what they find a moment later.
-const REPORT_TIME: Duration = Duration::from_secs(1);
 const NO_TRIAL: &str = "there has been no trial; begin one with `leaseflow deploy --trial`";
 
 #[derive(Debug, clap::Subcommand)]
@@ -24,7 +21,7 @@ pub(crate) enum Command {
         /// Print it as JSON.
         #[arg(long)]
         json: bool,
-        /// Exit with 1 if it has had any failure or difference.
+        /// Exit with 1 after any failure, difference or skipped run, or if nothing has been tried.
         #[arg(long)]
         check: bool,
         #[command(flatten)]
@@ -90,10 +87,8 @@ pub(crate) async fn run(command: Command) -> Result<()> {
 
 async fn status(json: bool, check: bool, remote: Remote) -> Result<()> {
     let client = remote.connect().await?;
-    if check {
-        tokio::time::sleep(REPORT_TIME).await;
-    }
-    let (latest, mut out) = (client.trial().await?, output::stdout()?);
+    let latest = if check { client.current_trial().await? } else { client.trial().await? };
+    let mut out = output::stdout()?;
     match &latest.trial {
         _ if json => writeln!(out, "{}", serde_json::to_string(&latest)?)?,
         None => writeln!(out, "{NO_TRIAL}")?,
@@ -104,10 +99,30 @@ async fn status(json: bool, check: bool, remote: Remote) -> Result<()> {
         }
     }
     if check {
-        let status = latest.trial.context("there is no trial to check")?;
-        let is_clean = status.findings.failures() == 0 && status.findings.differences() == 0;
-        ensure!(is_clean, "trial {} has {}", status.trial.deployment.0, totals(&status));
+        judge(&*latest.trial.context("there is no trial to check")?)?;
     }
+    Ok(())
+}
+
+/// Passes only code that was tried on its whole share, and did no wrong.
+fn judge(status: &TrialStatus) -> Result<()> {
+    let (TrialStatus { findings, loading, .. }, number) = (status, status.trial.deployment.0);
+    let is_clean = findings.failures() == 0 && findings.differences() == 0;
+    ensure!(is_clean, "trial {number} has {}", totals(status));
+    let skipped = findings.skipped();
+    ensure!(
+        skipped == 0,
+        "trial {number} was skipped in {skipped} of its runs, so it is untried for those; begin it again, or promote it unchecked"
+    );
+    ensure!(
+        loading.is_empty(),
+        "trial {number} is not loaded by {}; see their logs",
+        printable(&loading.join(", "))
+    );
+    ensure!(
+        findings.has_runs(),
+        "trial {number} has had no run yet; wait for some, or raise its share"
+    );
     Ok(())
 }
 

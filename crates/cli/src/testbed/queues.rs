@@ -91,6 +91,7 @@ impl Testbed {
             && let Answer::Decided { outcome, replayed: false } = &answer
             && let Outcome::Aborted { code, message } = outcome.clone()
             && FAILURE_CODES.contains(&&*code)
+            && !self.solo.borrow().has_chosen_to_abort()
         {
             self.failed_timers.borrow_mut().push(FailedTimer { id, workflow, code, message });
         }

@@ -9,6 +9,7 @@ use leaseflow_machines::MemoryStore;
 use leaseflow_protocol::expiry::StoreTime;
 use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
 use leaseflow_protocol::membership::Profile;
+use leaseflow_protocol::request::Outcome;
 use leaseflow_protocol::store::Layout;
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Secret, Transaction};
 use leaseflow_protocol::{Key, Space};
@@ -36,7 +37,7 @@ impl Solo {
         let store = MemoryStore::new(Layout::even(1));
         let config = Config { has_exact_clock: true, ..Config::new(profile) };
         let engine = Engine::new(config, store.layout().clone(), 0);
-        let sandbox = Clocked { sandbox, unix_ms: 0 };
+        let sandbox = Clocked { sandbox, unix_ms: 0, has_chosen: false };
         let mut solo = Self { engine, store, sandbox, now_ms: 0, requests: 0 };
         while !solo.engine.is_ready() {
             solo.step();
@@ -72,6 +73,11 @@ impl Solo {
     }
 
     /// In order. As a listing does, it first has the journal written back.
+    /// Whether the last run was aborted by its own call of `abort`.
+    pub(super) fn has_chosen_to_abort(&self) -> bool {
+        self.sandbox.has_chosen
+    }
+
     pub(super) fn keys(&mut self, prefix: &str) -> Vec<String> {
         let tenure = self.engine.tenure().expect("the engine is ready");
         let mut redo = Redo::new(tenure, self.store.layout().clone());
@@ -115,6 +121,7 @@ impl Solo {
 struct Clocked {
     sandbox: Sandbox,
     unix_ms: u64,
+    has_chosen: bool,
 }
 
 impl Runner for Clocked {
@@ -123,7 +130,9 @@ impl Runner for Clocked {
     }
 
     fn run(&mut self, invocation: Invocation<'_>, transaction: &mut dyn Transaction) -> Ending {
-        self.sandbox.run(invocation, transaction)
+        let ending = self.sandbox.run(invocation, transaction);
+        self.has_chosen = matches!(ending, Ending::Finished(Outcome::Aborted { .. }));
+        ending
     }
 
     fn is_query(&self, workflow: &str) -> bool {

@@ -67,6 +67,12 @@ async fn a_failure_is_logged_once_and_any_worker_shows_its_id_stack_and_trace() 
     );
     let shown = test.worker(0).command(&["failures", "--id", "ride-7"]).succeeds();
     assert!(shown.contains("id ride-7\n  exception: TypeError"), "{shown}");
+    assert!(
+        test.worker(0)
+            .command(&["dead-letters", "--id", r#""ride-7""#])
+            .succeeds()
+            .contains("ride-7")
+    );
     assert_eq!(test.worker(0).command(&["failures", "--deployment", "1"]).succeeds(), "");
 
     let logs = logs(&test);
@@ -278,4 +284,36 @@ async fn a_deploy_removes_no_workflow_unasked_and_says_who_made_it_and_why() {
     let listed = worker.command(&["deployments"]).succeeds();
     let notes = ["ann & bob: only pay", "cy: rollback to 2: sorry"];
     assert!(notes.iter().all(|note| listed.contains(note)), "{listed}");
+}
+
+#[tokio::test]
+async fn a_chosen_abort_leaves_no_dead_letter_and_a_timer_waits_while_its_workflow_is_a_query() {
+    let test = TestCluster::start().await;
+    let worker = test.worker(0);
+    let deploy = |release: &str, flags: &[&str]| {
+        let source = format!(
+            r#"import {{ workflow, query, abort }} from "leaseflow";
+            export const decline = workflow({{ run: (tx, code) => abort(code) }});
+            export const hold = workflow({{ run(tx) {{ tx.schedule("release", null, {{ afterMs: 0 }}); }} }});
+            export const release = {release};"#
+        );
+        worker.command(&[&["deploy", &test.place.write("hold.js", &source)], flags].concat())
+    };
+    let releasing = r#"workflow({ run(tx) { tx.add("released", 1); tx.schedule("release", null, { afterMs: 500 }); } })"#;
+    deploy(releasing, &["--allow-removing"]).succeeds();
+    for code in ["exception", "limit_exceeded"] {
+        worker.run_as(code, "decline", &format!("{code:?}")).await.message(409, "aborted", code);
+    }
+    assert_eq!(worker.command(&["dead-letters"]).succeeds(), "");
+
+    worker.run("hold", json!(null)).await.result();
+    let asking = "query({ run: () => 1 })";
+    deploy(asking, &[]).fails_saying("release (which becomes a query)");
+    deploy(asking, &["--allow-removing"]).succeeds();
+    eventually("a warning", async || logs(&test).contains(r#"workflow="release""#).then_some(()))
+        .await;
+    let released = worker.get("released").await;
+    deploy(releasing, &[]).succeeds();
+    eventually("the timer", async || (worker.get("released").await != released).then_some(()))
+        .await;
 }

@@ -59,7 +59,7 @@ impl Coordinator {
                     // The keys that it wants may be named after its new `tx.now`.
                     let submission = &mut self.jobs[run.job].task.submission;
                     if run.submission.now_ms() > submission.now_ms()
-                        || run.submission.trial_misses > submission.trial_misses
+                        || run.submission.tried.is_some()
                     {
                         *submission = run.submission;
                     }

@@ -1,7 +1,7 @@
 //! Recording a run that ended in an exception or at a limit.
 
 use leaseflow_protocol::Tenure;
-use leaseflow_protocol::failure::{DEAD_LETTERS, FAILURE_CODES, Failure};
+use leaseflow_protocol::failure::{DEAD_LETTERS, Failure, Fault};
 use leaseflow_protocol::request::Outcome;
 use leaseflow_protocol::workflow::Runner;
 
@@ -23,7 +23,9 @@ pub(super) fn record_if_failure(
     else {
         return true;
     };
-    if !FAILURE_CODES.contains(&code.as_str()) || !transaction.is_for_real() {
+    if !matches!(transaction.fault, Some(Fault::Exception | Fault::Limit))
+        || !transaction.is_for_real()
+    {
         return true;
     }
     let Some((deployment, stack)) = runner.backtrace() else { return true };

@@ -33,3 +33,4 @@ mod trial;
 pub(crate) use self::part::Carry;
 pub use self::part::{Executed, Part};
 pub(crate) use self::run::{Run, RunEnd, answer_bytes};
+pub(crate) use self::trial::Tried;

@@ -7,6 +7,7 @@
 use std::borrow::Cow;
 use std::sync::{Arc, Mutex};
 
+use leaseflow_protocol::failure::Fault;
 use leaseflow_protocol::feed::{Abort, CallerMark, Change};
 use leaseflow_protocol::id::unquoted;
 use leaseflow_protocol::limits::{
@@ -23,7 +24,7 @@ use smallvec::SmallVec;
 use super::dating::{date_anew, date_if_old, is_outdated, needs_time};
 use super::full_disks;
 use super::neighbours::Neighbours;
-use super::perform::{passed_a_limit, perform};
+use super::perform::perform;
 use super::reconnaissance::{Chain, reconnoitre, sequence_among};
 use super::run::{Run, RunEnd, answer_bytes};
 use super::trial::Trying;
@@ -238,7 +239,7 @@ impl Part {
                     counters.era = None;
                     continue;
                 }
-                run.has_passed_a_limit |= answer.as_ref().is_ok_and(passed_a_limit);
+                run.has_passed_a_limit |= transaction.fault == Some(Fault::Limit);
                 match answer {
                     Ok(answer) if !transaction.has_missed() => {
                         if needs_time(run, &transaction) {

@@ -2,6 +2,7 @@
 
 use std::ops::ControlFlow;
 
+use leaseflow_protocol::failure::Fault;
 use leaseflow_protocol::id::{encode_date, is_placeholder, pinned};
 use leaseflow_protocol::membership::View;
 use leaseflow_protocol::request::{Answer, Code, Operation, Outcome, Problem};
@@ -22,15 +23,8 @@ use crate::layers::queues::{Posting, QueueStep, with_pin};
 use crate::submission::{Submission, earlier_restore};
 use crate::transaction::Transaction;
 
-const LIMIT_EXCEEDED: &str = "limit_exceeded";
 /// Enough that the usual outcome is encoded on the stack.
 const USUAL_OUTCOME_BYTES: usize = 256;
-
-/// Whether the run that gave `answer` passed a limit, and so may have taken very long.
-pub(super) fn passed_a_limit(answer: &Answer) -> bool {
-    let Answer::Decided { outcome, replayed: false } = answer else { return false };
-    matches!(outcome, Outcome::Aborted { code, .. } if code == LIMIT_EXCEEDED)
-}
 
 /// An id is kept for a window after it was first sent, and after it was decided
 /// by this worker's reckoning and the store's. Only the first matters to safety.
@@ -174,6 +168,7 @@ fn perform_undecided(
         }
         // It may write by now, and has no id to keep it from doing so twice.
         Command::Query(name, ..) if !runner.is_query(name) => return Ok(no_query(name, command)),
+        Command::Timer(name, ..) if runner.is_query(name) => return Ok(no_workflow(name)),
         Command::QueryWithId(..) => unreachable!("it drops its id once that has been looked up"),
         Client(
             Operation::Run { workflow, arguments, .. }
@@ -276,8 +271,8 @@ fn run(
     runner: &mut dyn Runner,
 ) -> (Ending, bool) {
     let ending = runner.run(invocation, api);
-    if let Ending::Finished(outcome) = &ending {
-        api.end(matches!(outcome, Outcome::Committed { .. }));
+    if matches!(ending, Ending::Finished(_) | Ending::Failed(..)) {
+        api.end(matches!(ending, Ending::Finished(Outcome::Committed { .. })));
     }
     match &ending {
         Ending::Finished(Outcome::Committed { .. }) => {
@@ -285,7 +280,8 @@ fn run(
                 .finish(tenure)
                 .map_or((Ending::Stopped, true), |has_room| (ending, has_room));
         }
-        Ending::Finished(Outcome::Aborted { code, .. }) if code != LIMIT_EXCEEDED => api.abandon(),
+        Ending::Finished(Outcome::Aborted { .. })
+        | Ending::Failed(Fault::Exception | Fault::Arguments, _) => api.abandon(),
         _ => {}
     }
     (ending, true)
@@ -318,18 +314,21 @@ fn outcome_of(
     workflow: &str,
     transaction: &mut Transaction<'_>,
 ) -> Result<Result<Outcome, Problem>, Stop> {
-    Ok(match ending {
-        Ending::Finished(outcome) => Ok(outcome),
-        Ending::Stopped => Ok(match transaction.take_misuse() {
-            Some(uncaught) => aborted("exception", uncaught.to_string_lossy().into_owned()),
-            None => aborted(LIMIT_EXCEEDED, transaction.passed_limit().ok_or(Stop)?),
-        }),
-        Ending::Refused(problem) => Err(problem),
+    let (fault, message) = match ending {
+        Ending::Finished(outcome) => return Ok(Ok(outcome)),
+        Ending::Failed(fault, message) => (fault, message),
+        Ending::Stopped => match transaction.take_misuse() {
+            Some(uncaught) => (Fault::Exception, uncaught.to_string_lossy().into_owned()),
+            None => (Fault::Limit, transaction.passed_limit().ok_or(Stop)?),
+        },
+        Ending::Refused(problem) => return Ok(Err(problem)),
         Ending::UnknownWorkflow => {
             let message = format!("no workflow named {workflow:?} is deployed");
-            Err(Problem::new(Code::UnknownWorkflow, message))
+            return Ok(Err(Problem::new(Code::UnknownWorkflow, message)));
         }
-    })
+    };
+    transaction.fault = Some(fault);
+    Ok(Ok(fault.outcome(message)))
 }
 
 fn store_decision(
@@ -368,6 +367,12 @@ fn no_query(name: &str, command: &Command) -> Answer {
     }
     let message = "a deploy has changed this query while it was on its way; ask again";
     Answer::Refused(Problem::new(Code::Unavailable, message))
+}
+
+/// The timer then waits, as it would if its workflow were gone.
+fn no_workflow(name: &str) -> Answer {
+    let message = format!("{name:?} is deployed as a query, which no timer can run");
+    Answer::Refused(Problem::new(Code::UnknownWorkflow, message))
 }
 
 fn loaded() -> Outcome {

@@ -9,10 +9,11 @@
 //! Such a run gives nothing but keys to gather. If it guessed wrong, the real run misses again.
 
 use leaseflow_protocol::Tenure;
+use leaseflow_protocol::failure::Fault;
 use leaseflow_protocol::membership::View;
 use leaseflow_protocol::workflow::Runner;
 
-use super::perform::{passed_a_limit, perform};
+use super::perform::perform;
 use super::run::{Run, RunEnd};
 use crate::health::Outage;
 use crate::layers::counters::Counters;
@@ -45,7 +46,7 @@ pub(super) fn reconnoitre(
         transaction.place_in(outage, runner.store_time());
         let counters = Counters::new(run.escrow_owner, None);
         let answer = perform(&run.submission, setting, &counters, &mut transaction, runner);
-        if answer.as_ref().is_ok_and(passed_a_limit) {
+        if transaction.fault == Some(Fault::Limit) {
             // A wrong guess may be what made it endless.
             return;
         }

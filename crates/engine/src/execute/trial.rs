@@ -8,12 +8,15 @@
 //!
 //! So nothing that is dropped can leave an outcome or a dead letter. The first two steps miss keys
 //! as any run does, but a trial that cannot get its keys is skipped, and holds no request up.
+//!
+//! A request is counted once, by the run that decides it. Only a failure counts at once, since it may
+//! have to stop the trial.
 
 use std::mem;
 use std::sync::Arc;
 
 use leaseflow_protocol::expiry::StoreTime;
-use leaseflow_protocol::failure::{FAILURE_CODES, Failure};
+use leaseflow_protocol::failure::{Failure, Fault};
 use leaseflow_protocol::id::unquoted;
 use leaseflow_protocol::membership::{DeploymentId, View};
 use leaseflow_protocol::request::{Answer, Code, Outcome, Problem};
@@ -21,7 +24,7 @@ use leaseflow_protocol::trial::{Difference, Effects, Finding, Trial};
 use leaseflow_protocol::workflow::{self, Ending, Invocation, Proof, Runner, Stop};
 use leaseflow_protocol::{Key, Tenure};
 
-use super::perform::{passed_a_limit, perform};
+use super::perform::perform;
 use super::run::{Run, RunEnd};
 use crate::command::Command;
 use crate::ids::Set;
@@ -29,13 +32,37 @@ use crate::layers::counters::Counters;
 use crate::submission::Submission;
 use crate::transaction::{Transaction, Want};
 
-/// A job whose trial has gone back for keys this often is left to the current code.
+/// A job whose trial has gone back for keys this often, and needed no more than before, is left to the current code.
 const MISSES_MAX: u8 = 8;
+
+/// What a job keeps between its runs.
+#[derive(Clone, Debug)]
+pub(crate) struct Tried {
+    trial: DeploymentId,
+    /// The most keys that a run has wanted.
+    keys: usize,
+    /// Those that wanted no more than an earlier one.
+    misses: u8,
+    /// `None` until the job is left to the current code.
+    verdict: Option<Verdict>,
+}
+
+#[derive(Clone, Debug)]
+enum Verdict {
+    /// It is not in the share, or this worker does not try the code.
+    Untried,
+    Skipped,
+    /// That has been counted.
+    Failed,
+    /// How the new code ended, unless it refused the arguments as the current code did.
+    Compared(Option<Outcome>, Option<Difference>),
+}
 
 /// One run's progress through the steps.
 pub(super) struct Trying<'a> {
     trial: &'a Trial,
     step: Step,
+    tried: Tried,
     /// What the new code touched, if the rehearsal has just missed.
     wants: Vec<Want>,
     /// Another copy of the request may be run by new code that takes its arguments.
@@ -46,12 +73,13 @@ enum Step {
     New,
     /// The new code has done this.
     Rehearsal(Box<Attempt>, Vec<Want>),
-    Current,
+    Current(Verdict),
 }
 
 /// A run of either version that missed nothing.
 struct Attempt {
     answer: Answer,
+    fault: Option<Fault>,
     effects: Effects,
     is_partial: bool,
 }
@@ -68,7 +96,7 @@ struct Recording<'a> {
 impl<'a> Trying<'a> {
     /// `None` if the trial has nothing to do with this run, and need not even count it.
     pub(super) fn of(trial: &'a Trial, run: &Run, runner: &mut dyn Runner) -> Option<Box<Self>> {
-        let Submission { command, priority, trial_misses, .. } = &*run.submission;
+        let Submission { command, priority, tried, .. } = &*run.submission;
         let (workflow, _) = command.call()?;
         let is_in_share = match command.id() {
             Some(id) => trial.takes(unquoted(id).as_bytes()),
@@ -84,10 +112,18 @@ impl<'a> Trying<'a> {
         if is_loaded && !runner.can_try(workflow) {
             return None;
         }
-        let is_tried = is_in_share && is_loaded && *trial_misses < MISSES_MAX;
-        let step = if is_tried { Step::New } else { Step::Current };
+        let mut tried = match tried.as_deref().filter(|it| it.trial == trial.deployment) {
+            Some(tried) => tried.clone(),
+            None => Tried { trial: trial.deployment, keys: 0, misses: 0, verdict: None },
+        };
+        let step = match tried.verdict.take() {
+            Some(verdict) => Step::Current(verdict),
+            None if !is_in_share || !is_loaded => Step::Current(Verdict::Untried),
+            None if tried.misses >= MISSES_MAX => Step::Current(Verdict::Skipped),
+            None => Step::New,
+        };
         let may_be_accepted = is_in_share && !trial.compare && command.id().is_some();
-        Some(Box::new(Self { trial, step, wants: Vec::new(), may_be_accepted }))
+        Some(Box::new(Self { trial, step, tried, wants: Vec::new(), may_be_accepted }))
     }
 
     /// Takes one step. `None` if `transaction` is to be dropped, and the next step taken.
@@ -101,7 +137,7 @@ impl<'a> Trying<'a> {
     ) -> Option<Result<Answer, Stop>> {
         let (submission, current) = (&*run.submission, runner.deployment());
         self.wants.clear();
-        if let Step::Current = self.step {
+        if let Step::Current(_) = self.step {
             let answer = perform(submission, setting, counters, transaction, runner);
             return Some(answer.map(|answer| self.qualify(answer)));
         }
@@ -111,7 +147,7 @@ impl<'a> Trying<'a> {
             Step::New => runner.trial(self.trial.deployment),
             _ => Some(&mut *runner as _),
         };
-        let Some(version) = version else { return self.skip(submission, runner) };
+        let Some(version) = version else { return self.leave(Verdict::Skipped) };
         let mut recording =
             Recording { runner: version, current, effects: None, is_partial: false };
         let answer = perform(submission, setting, counters, transaction, &mut recording);
@@ -119,17 +155,19 @@ impl<'a> Trying<'a> {
             // Its id is decided or has yet to be read, whichever code is asked.
             return Some(answer);
         };
-        run.has_passed_a_limit |= answer.as_ref().is_ok_and(passed_a_limit);
+        let fault = transaction.fault;
+        run.has_passed_a_limit |= fault == Some(Fault::Limit);
         let attempt = match answer {
-            Ok(answer) if !transaction.has_missed() => Attempt { answer, effects, is_partial },
+            Ok(answer) if !transaction.has_missed() => {
+                Attempt { answer, fault, effects, is_partial }
+            }
             missed => {
                 if let Step::Rehearsal(_, wants) = step {
                     self.wants = wants;
                 }
                 let is_in_reach = |want: &Want| transaction.can_reach(&want.key);
-                let goes_on = submission.trial_misses + 1 < MISSES_MAX
-                    && transaction.wants().iter().all(is_in_reach);
-                return if goes_on { Some(missed) } else { self.skip(submission, runner) };
+                let goes_on = transaction.wants().iter().all(is_in_reach);
+                return if goes_on { Some(missed) } else { self.leave(Verdict::Skipped) };
             }
         };
         match step {
@@ -146,10 +184,10 @@ impl<'a> Trying<'a> {
         transaction: &Transaction<'_>,
         runner: &mut dyn Runner,
     ) -> Option<Result<Answer, Stop>> {
-        let has_failed = failure_in(&new.answer).is_some();
-        if passed_a_limit(&new.answer) {
+        let has_failed = new.failure().is_some();
+        if new.fault == Some(Fault::Limit) {
             // It is slow, so it must not be made again because a rehearsal has missed.
-            self.fail(submission, &new.answer, runner);
+            self.fail(submission, &new, runner);
         } else if has_failed || self.trial.compare && outcome_in(&new.answer).is_some() {
             self.step = Step::Rehearsal(Box::new(new), transaction.wants());
         } else if outcome_in(&new.answer).is_some()
@@ -158,7 +196,7 @@ impl<'a> Trying<'a> {
         {
             return Some(Ok(new.answer));
         } else {
-            return self.skip(submission, runner);
+            return self.leave(Verdict::Skipped);
         }
         None
     }
@@ -170,40 +208,39 @@ impl<'a> Trying<'a> {
         new: Attempt,
         runner: &mut dyn Runner,
     ) -> Option<Result<Answer, Stop>> {
-        self.step = Step::Current;
         self.may_be_accepted &= !matches!(new.answer, Answer::Refused(_));
-        let [old_failure, new_failure] = [&old.answer, &new.answer].map(failure_in);
+        let [old_failure, new_failure] = [&old, &new].map(Attempt::failure);
         let [old_outcome, new_outcome] = [&old.answer, &new.answer].map(outcome_in);
         match new_failure {
             // Otherwise one client's bad arguments would stop any trial.
-            Some((code, _)) if old_failure.is_some_and(|old| old.0 == code) => return None,
-            Some(_) => self.fail(submission, &new.answer, runner),
+            Some((code, _)) if old_failure.is_some_and(|old| old.0 == code) => self.leave(
+                Verdict::Compared(new_outcome.filter(|_| self.trial.compare).cloned(), None),
+            ),
+            Some(_) => {
+                self.fail(submission, &new, runner);
+                None
+            }
             None if old_outcome.or(old_failure.and(new_outcome)).is_none() => {
-                return self.skip(submission, runner);
+                self.leave(Verdict::Skipped)
             }
             None => {
                 let items =
                     Effects::compare((old.effects, old_outcome), (new.effects, new_outcome));
-                if !items.is_empty() {
+                let difference = (!items.is_empty()).then(|| {
                     let (workflow, id) = names_of(submission);
                     let (unix_ms, is_partial) =
                         (submission.now_ms(), old.is_partial | new.is_partial);
-                    let difference = Difference { unix_ms, id, workflow, items, is_partial };
-                    self.tell(submission, Finding::Differed(difference), runner);
-                }
-                new_outcome.inspect(|it| self.tell(submission, Finding::New(it), runner));
+                    Difference { unix_ms, id, workflow, items, is_partial }
+                });
+                self.leave(Verdict::Compared(new_outcome.cloned(), difference))
             }
         }
-        let compared = old_outcome.filter(|_| self.trial.compare);
-        compared.inspect(|it| self.tell(submission, Finding::Old(it), runner));
-        None
     }
 
-    fn fail(&mut self, submission: &Submission, answer: &Answer, runner: &mut dyn Runner) {
-        let (code, message) = failure_in(answer).expect("the new code has failed");
+    fn fail(&mut self, submission: &Submission, new: &Attempt, runner: &mut dyn Runner) {
+        let (code, message) = new.failure().expect("the new code has failed");
         let (deployment, (workflow, id)) = (self.trial.deployment, names_of(submission));
-        let backtrace =
-            outcome_in(answer).and(runner.trial(deployment)).and_then(|it| it.backtrace());
+        let backtrace = new.fault.and(runner.trial(deployment)).and_then(|it| it.backtrace());
         let failure = Failure {
             unix_ms: submission.now_ms(),
             id,
@@ -216,13 +253,13 @@ impl<'a> Trying<'a> {
             arguments: None,
             trial: true,
         };
-        self.step = Step::Current;
+        self.step = Step::Current(Verdict::Failed);
         self.tell(submission, Finding::Failed(Box::new(failure)), runner);
     }
 
-    fn skip<T>(&mut self, submission: &Submission, runner: &mut dyn Runner) -> Option<T> {
-        self.step = Step::Current;
-        self.tell(submission, Finding::Skipped, runner);
+    /// Leaves the job to the current code.
+    fn leave<T>(&mut self, verdict: Verdict) -> Option<T> {
+        self.step = Step::Current(verdict);
         None
     }
 
@@ -259,21 +296,62 @@ impl<'a> Trying<'a> {
     }
 
     /// Counts a run that has ended. Otherwise notes how far it got, so that no step is repeated.
-    pub(super) fn end(&self, run: &mut Run, runner: &mut dyn Runner) {
-        let is_new = self.author().is_some();
-        let trial_misses = match &run.end {
-            RunEnd::Answered(answer) => {
-                if let Some(outcome) = outcome_in(answer).filter(|_| !self.trial.compare) {
-                    let finding =
-                        if is_new { Finding::New(outcome) } else { Finding::Old(outcome) };
-                    self.tell(&run.submission, finding, runner);
-                }
-                return;
-            }
-            _ if is_new => run.submission.trial_misses + 1,
-            _ => MISSES_MAX,
+    pub(super) fn end(mut self, run: &mut Run, runner: &mut dyn Runner) {
+        let verdict = match mem::replace(&mut self.step, Step::New) {
+            Step::Current(verdict) => Some(verdict),
+            Step::New | Step::Rehearsal(..) => None,
         };
-        Arc::make_mut(&mut run.submission).trial_misses = trial_misses;
+        match &run.end {
+            RunEnd::Answered(answer) => {
+                return self.count(&run.submission, answer, verdict, runner);
+            }
+            RunEnd::Missed(wants) if wants.len() > self.tried.keys => self.tried.keys = wants.len(),
+            _ => self.tried.misses = self.tried.misses.saturating_add(1),
+        }
+        Arc::make_mut(&mut run.submission).tried = Some(Arc::new(Tried { verdict, ..self.tried }));
+    }
+
+    /// `verdict` is `None` if the answer is the new code's.
+    fn count(
+        &self,
+        submission: &Submission,
+        answer: &Answer,
+        verdict: Option<Verdict>,
+        runner: &mut dyn Runner,
+    ) {
+        let (outcome, mut tell) =
+            (outcome_in(answer), |finding| self.tell(submission, finding, runner));
+        let Some(verdict) = verdict else {
+            return outcome
+                .filter(|_| !self.trial.compare)
+                .map(Finding::New)
+                .into_iter()
+                .for_each(tell);
+        };
+        // Another copy has decided its id, or may yet.
+        if outcome.is_none() && refusal_in(answer).is_none() {
+            return;
+        }
+        match &verdict {
+            Verdict::Untried if self.trial.compare => return,
+            Verdict::Untried | Verdict::Failed => {}
+            Verdict::Skipped => tell(Finding::Skipped),
+            Verdict::Compared(new, difference) => {
+                let difference = difference.clone().map(Finding::Differed);
+                difference.into_iter().chain(new.as_ref().map(Finding::New)).for_each(&mut tell);
+            }
+        }
+        outcome.map(Finding::Old).into_iter().for_each(tell);
+    }
+}
+
+impl Attempt {
+    /// Its code and its message.
+    fn failure(&self) -> Option<(&str, &str)> {
+        match outcome_in(&self.answer) {
+            Some(Outcome::Aborted { message, .. }) => Some((self.fault?.code(), message)),
+            _ => refusal_in(&self.answer),
+        }
     }
 }
 
@@ -286,19 +364,14 @@ fn outcome_in(answer: &Answer) -> Option<&Outcome> {
     if let Answer::Decided { outcome, replayed: false } = answer { Some(outcome) } else { None }
 }
 
-/// Its code and its message.
-fn failure_in(answer: &Answer) -> Option<(&str, &str)> {
+/// The code and the message with which the arguments were refused.
+fn refusal_in(answer: &Answer) -> Option<(&str, &str)> {
     match answer {
         Answer::Refused(Problem { code: Code::InvalidArguments, message }) => {
-            Some(("invalid_arguments", message))
+            Some((Fault::Arguments.code(), message))
         }
         Answer::Refused(Problem { code: Code::TooLarge, message }) => Some(("too_large", message)),
-        _ => match outcome_in(answer)? {
-            Outcome::Aborted { code, message } if FAILURE_CODES.contains(&code.as_str()) => {
-                Some((code, message))
-            }
-            _ => None,
-        },
+        _ => None,
     }
 }
 

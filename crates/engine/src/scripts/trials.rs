@@ -1,5 +1,6 @@
 //! A trial's code commits only if it is live and has not failed, and never holds a request up.
 
+use leaseflow_protocol::failure::Fault;
 use leaseflow_protocol::membership::DeploymentId;
 use leaseflow_protocol::request::Answer;
 use leaseflow_protocol::store::{MetaRequest, Reply, Request};
@@ -24,7 +25,7 @@ fn on_trial(instead: &'static str, compare: bool) -> World {
 
 #[test]
 fn a_trial_that_fails_uses_up_no_id_and_fails_once_though_the_current_code_misses() {
-    for instead in ["sprawl", "picky"] {
+    for instead in ["sprawl", "picky", "wary", "throw"] {
         let mut world = on_trial(instead, false);
         let ticket = world.submit(A, "count_undeclared", &["cold"], Some("id"));
         world.wait(100);
@@ -60,9 +61,47 @@ fn a_live_trial_commits_once_and_its_outcome_outlasts_it() {
 }
 
 #[test]
-fn a_trial_that_keeps_finding_keys_is_skipped() {
+fn a_trials_own_abort_stands_though_it_has_the_code_of_a_failure() {
+    let mut world = on_trial("decline", false);
+    let ticket = world.submit(A, "add", &["a"], Some("id"));
+    world.wait(1000);
+    let declined = Fault::Limit.outcome("over the cap".into());
+    assert_eq!(
+        world.answer(ticket).unwrap().clone(),
+        Answer::Decided { outcome: declined, replayed: false }
+    );
+    assert_eq!((world.stored("a"), world.findings.failures()), (0, 0));
+}
+
+#[test]
+fn a_trial_that_finds_one_more_key_at_each_try_is_compared() {
+    let mut world = on_trial("wander", true);
+    assert_eq!(world.run(A, "add", &["a"]), [1]);
+    assert_eq!((world.findings.skipped(), world.findings.differences()), (0, 1));
+}
+
+#[test]
+fn a_comparison_counts_each_id_once_and_as_the_current_code_decided_it() {
+    let counts_of = |instead, workflow| {
+        let mut world = on_trial(instead, true);
+        (0..3).for_each(|_| _ = world.submit(A, workflow, &["a"], Some("id")));
+        world.wait(1000);
+        world.findings.workflows[workflow].clone()
+    };
+    let copied = counts_of("read_undeclared", "emit_undeclared");
+    assert_eq!([copied.old.committed, copied.new.committed, copied.differences], [1; 3]);
+    assert_eq!(counts_of("sprawl", "add").old.committed, 1);
+    let thrown = counts_of("throw", "throw");
+    assert_eq!(
+        [thrown.old.aborted["exception"], thrown.new.aborted["exception"], thrown.failures],
+        [1, 1, 0]
+    );
+}
+
+#[test]
+fn a_trial_whose_keys_keep_changing_is_skipped() {
     for compare in [false, true] {
-        let mut world = on_trial("wander", compare);
+        let mut world = on_trial("flit", compare);
         assert_eq!(world.run(A, "add", &["a"]), [1]);
         assert_eq!((world.findings.workflows["add"].skipped, world.findings.failures()), (1, 0));
     }

@@ -2,6 +2,7 @@
 
 use leaseflow_protocol::collection::{Entry, Range, SortKey};
 use leaseflow_protocol::expiry::StoreTime;
+use leaseflow_protocol::failure::Fault;
 use leaseflow_protocol::limits::{VALUE_BYTES_CEILING, VALUE_BYTES_MAX};
 use leaseflow_protocol::membership::DeploymentId;
 use leaseflow_protocol::request::{Code, Outcome, Problem};
@@ -71,6 +72,9 @@ impl Runner for Workflows {
         let counts: Result<Vec<u64>, Stop> = match self.instead.unwrap_or(invocation.workflow) {
             _ if !self.are_deployed => return Ending::UnknownWorkflow,
             "picky" => return Ending::Refused(Problem::new(Code::InvalidArguments, "no")),
+            "wary" => return Ending::Failed(Fault::Arguments, "no".into()),
+            "decline" => return Ending::Finished(Fault::Limit.outcome("over the cap".into())),
+            "throw" => return Ending::Failed(Fault::Exception, "no".into()),
             "add" | "add_query" => keys.iter().map(|key| add(transaction, key)).collect(),
             "read_and_add" => read(transaction, &keys[0])
                 .and_then(|_| keys[1..].iter().map(|key| add(transaction, key)).collect()),
@@ -121,6 +125,8 @@ impl Runner for Workflows {
                 keys.iter().map(String::as_str).map(bloat).collect()
             }
             "wander" => wander(transaction),
+            "flit" => add(transaction, &format!("flit{}", FLITS.replace(FLITS.get() + 1)))
+                .map(|count| vec![count]),
             "flood" => flood(transaction, &keys),
             "sprawl" => {
                 (0..).map(|number| transaction.set(&number.to_string(), None).map(|()| 0)).collect()
@@ -322,6 +328,11 @@ fn lend(transaction: &mut dyn Transaction, key: &str) -> Result<Option<u64>, Sto
 fn add_and_abort(transaction: &mut dyn Transaction, key: &str) -> Ending {
     let aborted = Outcome::Aborted { code: "no".into(), message: String::new() };
     add(transaction, key).map_or(Ending::Stopped, |_| Ending::Finished(aborted))
+}
+
+thread_local! {
+    /// How often `flit` has run, which wants another key each time.
+    static FLITS: std::cell::Cell<u64> = const { std::cell::Cell::new(0) };
 }
 
 /// Misses one more key at each try.

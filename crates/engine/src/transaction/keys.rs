@@ -6,6 +6,7 @@
 
 use leaseflow_protocol::collection::Misuse;
 use leaseflow_protocol::expiry::{CLOCK_TOLERANCE_MS, StoreTime, is_tombstone, kept_until_ms};
+use leaseflow_protocol::failure::Fault;
 use leaseflow_protocol::feed::Change;
 use leaseflow_protocol::limits::WORKFLOW_KEYS_MAX;
 use leaseflow_protocol::request::Problem;
@@ -61,6 +62,8 @@ pub(crate) struct Transaction<'a> {
     outage: Option<&'a Outage>,
     /// See [`leaseflow_protocol::workflow::Transaction::chores`].
     pub(crate) chores: usize,
+    /// Why the workflow was aborted, unless it chose that.
+    pub(crate) fault: Option<Fault>,
     /// The user's keys that the workflow has named: a bit for each of the first gathered places,
     /// the others, and how many there are in all.
     named_places: u64,
@@ -136,6 +139,7 @@ impl<'a> Transaction<'a> {
             places,
             outage: None,
             chores: 0,
+            fault: None,
             named_places: 0,
             named_others: Vec::new(),
             named_count: 0,

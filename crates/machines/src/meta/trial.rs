@@ -83,6 +83,12 @@ impl Meta {
                 self.add_findings(deployment, (tenure, sequence), findings, wall_ms);
                 return Reply::Done;
             }
+            TrialRequest::DeployUnlessOpen { code, nonce, note, replaces, .. } => {
+                let refusal = self.open_trial().map(|open| Reply::Refused(open.refusal()));
+                return self.answer_to_stale_deploy(nonce, replaces).or(refusal).unwrap_or_else(
+                    || Reply::Deployed(self.deploy(digest_of(&code), code, nonce, note, wall_ms)),
+                );
+            }
             TrialRequest::Status | TrialRequest::Set { .. } | TrialRequest::End { .. } => {}
         }
         self.trial_status()

@@ -222,7 +222,7 @@ impl MetaRequest {
                 ClusterVersion::NAMED_CHECKS
             }
             Self::ReportSilentZone(_) => ClusterVersion::SILENT_ZONES,
-            Self::Trial(_) => ClusterVersion::TRIALS,
+            Self::Trial(request) => request.version(),
             Self::NoteQueuesChecked => ClusterVersion::SALTS,
             Self::NoteNoQuotedIds => ClusterVersion::QUOTED_IDS,
             Self::RaiseVersionFloor { .. } => ClusterVersion::BASE,
@@ -235,7 +235,9 @@ impl MetaRequest {
         match self {
             Self::Deploy { code, .. } => Some(code),
             Self::Trial(request) => match &mut **request {
-                TrialRequest::Begin { code, .. } => Some(code),
+                TrialRequest::Begin { code, .. } | TrialRequest::DeployUnlessOpen { code, .. } => {
+                    Some(code)
+                }
                 _ => None,
             },
             _ => None,

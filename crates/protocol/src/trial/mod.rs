@@ -18,6 +18,7 @@ use crate::failure::Failure;
 use crate::membership::{DeploymentId, Note};
 use crate::problem::{Code, Problem};
 use crate::request::Outcome;
+use crate::version::ClusterVersion;
 use crate::{Tenure, Value};
 
 /// How many failures stop a trial, unless its maker says otherwise.
@@ -141,7 +142,7 @@ crate::self_describing!(Findings);
 /// The runs of one workflow.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counts {
-    /// By the current code. In a comparison these are only the runs that were compared.
+    /// By the current code. In a comparison these are only the runs in the share.
     pub old: Endings,
     /// By the new code, without its failures.
     pub new: Endings,
@@ -212,6 +213,16 @@ impl Findings {
     /// Of all workflows.
     pub fn differences(&self) -> u64 {
         self.workflows.values().map(|it| it.differences).fold(0, u64::saturating_add)
+    }
+
+    /// Of all workflows.
+    pub fn skipped(&self) -> u64 {
+        self.workflows.values().map(|it| it.skipped).fold(0, u64::saturating_add)
+    }
+
+    /// Whether the new code has made any run to its end.
+    pub fn has_runs(&self) -> bool {
+        self.workflows.values().any(|it| it.new != Endings::default())
     }
 
     /// Counts one run.
@@ -323,4 +334,28 @@ pub enum TrialRequest {
         /// Those since its last.
         findings: Findings,
     },
+    /// As [`MetaRequest::Deploy`](crate::store::MetaRequest::Deploy), but an open trial stays open.
+    /// → [`Reply::Refused`](crate::store::Reply::Refused) if there is one
+    DeployUnlessOpen {
+        /// Opaque to the store.
+        code: Value,
+        /// Drawn at random. A repeat gets the same number, and changes nothing.
+        nonce: u64,
+        /// Who deployed it, and why.
+        note: Note,
+        /// If another is current, nothing changes.
+        replaces: Option<DeploymentId>,
+        /// The token that asked.
+        by: Option<TokenHash>,
+    },
+}
+
+impl TrialRequest {
+    /// The first cluster version that has this request.
+    pub fn version(&self) -> ClusterVersion {
+        match self {
+            Self::DeployUnlessOpen { .. } => ClusterVersion::CHECKED_TRIALS,
+            _ => ClusterVersion::TRIALS,
+        }
+    }
 }

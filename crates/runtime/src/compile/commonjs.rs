@@ -43,7 +43,7 @@ const MIRROR: &str = "function __mirror(object, all, names, read) {
 }";
 
 /// The name and the specifier of the module that answers a `require` of a computed name.
-const MISSES: &str = "leaseflow:require";
+pub(crate) const MISSES: &str = "leaseflow:require";
 
 /// Node's modules that a file may use to find another. For a file with no search they only throw.
 const SEARCHERS: [&str; 6] = ["fs", "module", "os", "path", "process", "url"];

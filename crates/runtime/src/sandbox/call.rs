@@ -7,6 +7,7 @@ use std::cell::{Cell, RefCell};
 use std::mem::{self, ManuallyDrop};
 use std::ptr;
 
+use leaseflow_protocol::failure::Fault;
 use leaseflow_protocol::workflow::{Secret, Transaction};
 use leaseflow_protocol::{Key, Value};
 use rquickjs_sys as sys;
@@ -40,6 +41,8 @@ pub(super) enum Failure {
     Stopped,
     /// It called `abort`, with `code` and `message`.
     Aborted,
+    /// The runtime aborted it, with `message`.
+    Fault(Fault),
     /// Its schema found the fault in `message`, from the arguments alone.
     Refused,
     /// It threw `message` from `stack`.

@@ -9,6 +9,7 @@ use std::{array, ptr};
 
 use leaseflow_protocol::Value;
 use leaseflow_protocol::audit::is_reserved;
+use leaseflow_protocol::failure::Fault;
 use leaseflow_protocol::workflow::{NotACounter, is_topic};
 use rquickjs_sys as sys;
 
@@ -17,6 +18,7 @@ use super::call::{Call, Failure, lossy};
 use super::patched::is_method_call;
 use super::quickjs::{Context, Handle, Kind, Text, Thrown, quickjs};
 use super::{collections, expiry, locale, surplus, web};
+use crate::compile::MISSES;
 use crate::limits::{Limit, MESSAGE_BYTES_MAX, NAME_BYTES_MAX};
 use crate::timers;
 
@@ -271,15 +273,25 @@ fn abort(call: &Call<'_>, context: Context, parts: Arguments<'_>) -> Result<Hand
     if let Some(message) = &message {
         message.append_to(&mut buffers.message, MESSAGE_BYTES_MAX);
     }
-    call.fail(Failure::Aborted)
+    let is_ours = code.is(Fault::Exception.code()) && is_called_from(context, MISSES);
+    call.fail(if is_ours { Failure::Fault(Fault::Exception) } else { Failure::Aborted })
+}
+
+/// Whether the running host function's caller is in that module.
+fn is_called_from(context: Context, module: &str) -> bool {
+    let caller = quickjs!(JS_GetScriptOrModuleName(context.0, 1));
+    let named = quickjs!(JS_NewAtomLen(context.0, module.as_ptr().cast(), module.len() as _));
+    quickjs!(JS_FreeAtom(context.0, caller));
+    quickjs!(JS_FreeAtom(context.0, named));
+    caller == named
 }
 
 /// A refusal leaves the id free, so it must hold for every copy of the request. If the schema may
 /// say otherwise to the next, this is an abort, which settles the id for them all.
 fn refuse(call: &Call<'_>, _: Context, [message, _]: Arguments<'_>) -> Result<Handle, Thrown> {
     message.text()?.append_to(&mut call.buffers.borrow_mut().message, MESSAGE_BYTES_MAX);
-    call.buffers.borrow_mut().code.extend_from_slice(b"invalid_arguments");
-    call.fail(if call.progress.is_impure.get() { Failure::Aborted } else { Failure::Refused })
+    let is_impure = call.progress.is_impure.get();
+    call.fail(if is_impure { Failure::Fault(Fault::Arguments) } else { Failure::Refused })
 }
 
 fn is_logging(call: &Call<'_>) -> bool {

@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::SyncSender;
 
-use leaseflow_protocol::request::Outcome;
+use leaseflow_protocol::failure::Fault;
 use leaseflow_protocol::workflow::{Ending, Invocation, Proof, Transaction};
 
 use super::additions::prove;
@@ -32,8 +32,7 @@ fn count(counter: &AtomicU64) {
 }
 
 fn ran_out_of_time(ending: &Ending, limits: &Limits) -> bool {
-    matches!(ending, Ending::Finished(Outcome::Aborted { code, message })
-        if code == "limit_exceeded" && message.starts_with(&limits.explain(Limit::Cpu)))
+    matches!(ending, Ending::Failed(Fault::Limit, message) if message.starts_with(&limits.explain(Limit::Cpu)))
 }
 
 pub(crate) struct Tracer {

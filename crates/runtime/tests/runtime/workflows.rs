@@ -279,3 +279,14 @@ fn a_module_that_loads_with_no_console_loads_with_one() {
         );
     }
 }
+
+#[test]
+fn a_workflows_own_abort_is_no_failure_whatever_its_code() {
+    for code in ["exception", "limit_exceeded", "invalid_arguments"] {
+        let chosen = leaseflow_protocol::request::Outcome::Aborted {
+            code: code.into(),
+            message: "no".into(),
+        };
+        assert_eq!(run_body(&format!("abort('{code}', 'no')")), Ending::Finished(chosen));
+    }
+}

@@ -14,7 +14,9 @@ use leaseflow_protocol::load::REPLACED;
 use leaseflow_protocol::membership::{DeploymentId, Note, View};
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request, Store};
-use leaseflow_protocol::trial::Trial;
+use leaseflow_protocol::trial::{Trial, TrialRequest};
+use leaseflow_protocol::version::ClusterVersion;
+use leaseflow_protocol::workflow::Runner;
 use leaseflow_runtime::{Bundle, Limits, LoadError, Sandbox};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::spawn_blocking;
@@ -91,13 +93,20 @@ async fn load<T: Send + 'static>(
     .await
 }
 
+/// What some code serves.
+pub(crate) struct Names {
+    /// With the queries.
+    pub(crate) workflows: Vec<String>,
+    queries: Vec<String>,
+}
+
 /// Loads `code` and throws it away, to name its workflows.
 /// `permit` lasts as long as the loading, even if the caller gives up.
 pub(crate) async fn try_out(
     code: Value,
     limits: Limits,
     permit: OwnedSemaphorePermit,
-) -> Result<Vec<String>, Problem> {
+) -> Result<Names, Problem> {
     off_the_runtime(move || {
         let _permit = permit;
         let bundle = Bundle::decode(&code)
@@ -106,26 +115,30 @@ pub(crate) async fn try_out(
             let ours = matches!(error, LoadError::System(_));
             Problem::new(if ours { Code::Unavailable } else { Code::BadRequest }, error.to_string())
         })?;
-        Ok(sandbox.workflows())
+        let workflows = sandbox.workflows();
+        let queries = workflows.iter().filter(|name| sandbox.is_query(name)).cloned().collect();
+        Ok(Names { workflows, queries })
     })
     .await
 }
 
 /// Waits until this worker serves `current` or something newer. Names that deployment, unless it
-/// has a workflow which is not among these.
+/// has a workflow which `new` lacks, or has only as a query.
 pub(crate) async fn check_none_is_removed(
     shell: &Shell,
     current: DeploymentId,
-    workflows: &[String],
+    new: &Names,
 ) -> Result<DeploymentId, Problem> {
     let mut served = shell.deployment.subscribe();
-    let served = served.wait_for(|it| it.id >= current).await.expect("the shell has the sender");
-    let removed: Vec<&str> = served
-        .workflows
-        .iter()
-        .filter(|name| !workflows.contains(name))
-        .map(|name| &**name)
-        .collect();
+    let served =
+        served.wait_for(|it| it.id >= current).await.expect("the shell has the sender").clone();
+    let loaded = shell.sandboxes.any_shared();
+    let loss_of = |name: &String| match new.workflows.contains(name) {
+        true => (new.queries.contains(name) && !loaded.is_query(name))
+            .then(|| format!("{name} (which becomes a query)")),
+        false => Some(name.clone()),
+    };
+    let removed = Vec::from_iter(served.workflows.iter().filter_map(loss_of));
     if removed.is_empty() {
         return Ok(served.id);
     }
@@ -145,19 +158,35 @@ pub(crate) fn as_new(code: Value) -> Value {
 
 /// Makes `code` current, and waits until every worker serves it or something newer.
 /// `None` if it was to replace a deployment that is no longer current, and so did nothing.
+/// An open trial makes it fail, unless it `stops_a_trial`.
 pub(crate) async fn publish(
     shell: &Shell,
     code: Value,
     note: Note,
     replaces: Option<DeploymentId>,
     by: Option<TokenHash>,
+    stops_a_trial: bool,
 ) -> Result<Option<DeploymentId>, Problem> {
     if shell.is_replaced() {
         return Err(Problem::new(Code::BadRequest, REPLACED));
     }
-    let request =
-        Request::Meta(MetaRequest::Deploy { code, nonce: rand::random(), note, replaces, by });
-    let id = match shell.ask_store(request).await {
+    let (view, nonce) = (shell.current_view().await?, rand::random());
+    let request = match view.trial.filter(|_| !stops_a_trial) {
+        Some(open) => return Err(open.refusal()),
+        // Only the store can tell whether one has begun since.
+        None if !stops_a_trial && view.version >= ClusterVersion::CHECKED_TRIALS => {
+            MetaRequest::Trial(Box::new(TrialRequest::DeployUnlessOpen {
+                code,
+                nonce,
+                note,
+                replaces,
+                by,
+            }))
+        }
+        None => MetaRequest::Deploy { code, nonce, note, replaces, by },
+    };
+    let id = match shell.ask_store(Request::Meta(request)).await {
+        Reply::Refused(problem) => return Err(problem),
         Reply::Deployed(id) => id,
         Reply::Done => return Ok(None),
         Reply::Revoked => return Err(wrong_or_revoked()),

@@ -74,7 +74,7 @@ async fn switch_to(
     let limits = if options.was_accepted { limits.once_accepted() } else { limits };
     let seen = call.number(REPLACES_HEADER)?.map(DeploymentId);
     call.confirm_afresh().await?;
-    let workflows = deployments::try_out(code.clone(), limits, permit).await?;
+    let names = deployments::try_out(code.clone(), limits, permit).await?;
     // A rollback or a restore must not wait for a trial, and so stops it.
     if !options.was_accepted
         && let Some(open) = call.ask(call.shell.current_view()).await?.trial
@@ -89,16 +89,22 @@ async fn switch_to(
             seen
         } else {
             let current = call.ask(call.shell.current_view()).await?.deployment;
-            let check = deployments::check_none_is_removed(&call.shell, current, &workflows);
+            let check = deployments::check_none_is_removed(&call.shell, current, &names);
             Some(call.within(CODE_IS_LATE, check).await?)
         };
         if seen.is_some() && replaces != seen {
             break;
         }
-        let publishing =
-            deployments::publish(&call.shell, code.clone(), note.clone(), replaces, by);
+        let publishing = deployments::publish(
+            &call.shell,
+            code.clone(),
+            note.clone(),
+            replaces,
+            by,
+            options.was_accepted,
+        );
         if let Some(deployment) = call.change(late, publishing).await? {
-            return Ok(Json(Deployed { deployment, workflows }));
+            return Ok(Json(Deployed { deployment, workflows: names.workflows }));
         } else if seen.is_some() {
             break;
         }

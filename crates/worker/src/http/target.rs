@@ -90,7 +90,7 @@ fn known_parameters(method: &Method, call: &str) -> Option<&'static [&'static st
         _ if call.starts_with("by-name/") => Some(&["name"]),
         "restore" => Some(&["incarnation"]),
         "audit" if method == Method::GET => Some(&["since_unix_ms"]),
-        "status" => Some(&["current"]),
+        "status" | "trial" => Some(&["current"]),
         _ => Some(&[]),
     }
 }

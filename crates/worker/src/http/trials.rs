@@ -34,8 +34,20 @@ struct Reason {
     message: String,
 }
 
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct StatusQuery {
+    /// Whether every worker must first report what it has found.
+    current: bool,
+}
+
 pub(super) async fn status(call: Call) -> Reply<LatestTrial> {
+    let StatusQuery { current } = call.query()?;
     let _permit = call.acquire(&call.shell.limits.reports).await?;
+    if current {
+        let late = "a worker has not reported on the trial; see the status for which is slow";
+        call.within(late, trials::hear_from_all(&call.shell)).await?;
+    }
     let latest = trials::ask(&call.shell, TrialRequest::Status);
     let trial = call.ask(latest).await?;
     if trial.as_ref().is_some_and(|it| !it.findings.latest_differences.is_empty()) {
@@ -63,9 +75,9 @@ pub(super) async fn begin(call: Call, body: Body) -> Reply<Deployed> {
     call.audit("trial-begin", format!("{percent}% {kind} {message}").trim_end()).await?;
     let permit = call.acquire(&call.shell.limits.trial_loads).await?;
     let code = deployments::as_new(code.into());
-    let workflows = deployments::try_out(code.clone(), Limits::default(), permit).await?;
+    let names = deployments::try_out(code.clone(), Limits::default(), permit).await?;
     if !allow_removing {
-        let check = deployments::check_none_is_removed(&call.shell, view.deployment, &workflows);
+        let check = deployments::check_none_is_removed(&call.shell, view.deployment, &names);
         call.within(CODE_IS_LATE, check).await?;
     }
     // The store refuses it unless the deployment that was checked is still current.
@@ -74,7 +86,7 @@ pub(super) async fn begin(call: Call, body: Body) -> Reply<Deployed> {
     let (note, by) = (note_of(&call, author, message), call.caller.token());
     let request = TrialRequest::Begin { code, nonce: rand::random(), note, trial, by };
     let deployment = call.change(LATE, trials::begin(&call.shell, request)).await?;
-    Ok(Json(Deployed { deployment, workflows }))
+    Ok(Json(Deployed { deployment, workflows: names.workflows }))
 }
 
 pub(super) async fn set(call: Call, body: Body) -> Reply<LatestTrial> {

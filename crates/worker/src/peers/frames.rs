@@ -46,6 +46,9 @@ pub(super) enum Frame {
     Echo,
     /// A long message or a backlog is arriving.
     Progress,
+    /// Asks the worker to send the store its findings of a trial. On a connection of its own, and only
+    /// to a worker that speaks [`ClusterVersion::CHECKED_TRIALS`].
+    ReportTrial,
 }
 
 /// The echo of a connection that is not shared. Also sent unasked, while a long message or a backlog is arriving.

@@ -14,6 +14,7 @@ use tokio::time::timeout;
 
 use super::frames::{Echo, FRAME_BYTES_MAX, Frame, Hello, LATENESS_MAX, SILENCE_MAX, Welcome};
 use super::link::{Inlet, Link, tuned};
+use crate::admin::trials::report_here;
 use crate::reads::catching_up::hurry_here;
 use crate::reads::cutting_off::cut_off_here;
 use crate::shell::Shell;
@@ -73,6 +74,7 @@ async fn receive(shell: &Arc<Shell>, stream: Stream, places: &Semaphore) -> io::
                 Frame::CutOff(tenure, made) => {
                     writer.push(&cut_off_here(shell, tenure, made).await)
                 }
+                Frame::ReportTrial => writer.push(&report_here(shell).await),
                 Frame::Survey => is_surveyed = true,
                 Frame::HurryWriteBack(tenure, entry) => {
                     writer.push(&hurry_here(shell, tenure, entry).await)

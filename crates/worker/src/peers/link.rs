@@ -117,6 +117,7 @@ impl Link {
                     Frame::Survey
                     | Frame::HurryWriteBack(..)
                     | Frame::CutOff(..)
+                    | Frame::ReportTrial
                     | Frame::Share => {
                         return Err(io::Error::other("that frame is not for a shared link"));
                     }

@@ -53,6 +53,11 @@ impl SampleClient {
         self.call(shell, &member.profile.peer_address, &Frame::CutOff(member.tenure, made)).await?
     }
 
+    /// See [`report_here`](crate::admin::trials::report_here).
+    pub(crate) async fn report_trial(&mut self, shell: &Shell, member: &Member) -> Option<bool> {
+        self.call(shell, &member.profile.peer_address, &Frame::ReportTrial).await
+    }
+
     async fn call<T: DeserializeOwned>(
         &mut self,
         shell: &Shell,

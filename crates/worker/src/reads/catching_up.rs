@@ -21,7 +21,7 @@ use crate::peers::SampleClient;
 use crate::reads::records::write_back_journals;
 use crate::shell::{Shell, ask, current_view, misfit};
 
-pub(super) const WORKERS_AT_ONCE_MAX: usize = 64;
+pub(crate) const WORKERS_AT_ONCE_MAX: usize = 64;
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(15);
 /// As long as a worker itself waits before it takes a group for stuck.
 const STALL_MAX: Duration = Duration::from_secs(2);

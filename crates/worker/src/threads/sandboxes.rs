@@ -12,7 +12,7 @@ use foldhash::{HashMap, HashSet};
 use leaseflow_engine::Queues;
 use leaseflow_protocol::Key;
 use leaseflow_protocol::expiry::StoreTime;
-use leaseflow_protocol::failure::{FAILURE_CODES, Failure};
+use leaseflow_protocol::failure::Failure;
 use leaseflow_protocol::membership::DeploymentId;
 use leaseflow_protocol::request::Outcome;
 use leaseflow_protocol::traces::TraceStats;
@@ -214,9 +214,7 @@ impl Runner for Loaded {
     fn run(&mut self, invocation: Invocation<'_>, transaction: &mut dyn Transaction) -> Ending {
         let Some((sandbox, _)) = &mut self.code else { return Ending::UnknownWorkflow };
         let ending = sandbox.run(invocation, transaction);
-        if let Ending::Finished(Outcome::Aborted { code, message }) = &ending
-            && !FAILURE_CODES.contains(&code.as_str())
-        {
+        if let Ending::Finished(Outcome::Aborted { code, message }) = &ending {
             tracing::debug!(target: "workflow", "{} aborted: {code}: {message}", invocation.workflow);
         }
         ending

@@ -48,7 +48,11 @@ impl History {
             seed: 0,
             secret: Secret::default(),
         };
-        let Ending::Finished(outcome) = self.run(invocation, keys) else { panic!("it stopped") };
+        let outcome = match self.run(invocation, keys) {
+            Ending::Finished(outcome) => outcome,
+            Ending::Failed(fault, message) => fault.outcome(message),
+            other => panic!("{other:?}"),
+        };
         Answer::Decided { outcome, replayed: false }
     }
 

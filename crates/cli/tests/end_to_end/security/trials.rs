@@ -273,3 +273,17 @@ async fn a_backup_has_the_current_code_and_a_restore_stops_a_trial() {
     team.operate("restore file").succeeds();
     assert_eq!([team.version_for("before").await, team.version_for("after").await], ["new", "old"]);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_check_passes_only_a_trial_that_has_run_and_hears_of_the_very_last_run() {
+    let team = Team::new(Secured::start().await).await;
+    let source = module(r#"if (tx.id === "odd") cents += 1"#);
+    team.deploy(&source, "--trial 100 --compare").succeeds();
+    team.operate("trial status --check").fails_saying("no run yet");
+    for (id, differences) in [("usual", 0), ("odd", 1)] {
+        charge(&team.client, id).await;
+        let findings = team.client.current_trial().await.unwrap().trial.unwrap().findings;
+        assert_eq!(findings.differences(), differences);
+        assert_eq!(team.operate("trial status --check").code, Some(differences as i32));
+    }
+}
