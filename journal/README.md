@@ -133,6 +133,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [A Helm chart](helm.md)
 - [Packages, schemas and limits](packages-and-schemas.md): npm, refusing bad arguments, and why zod was slow
 - [Counters in a module](module-counters.md): telling a counter from a cache by rehearsing the run
+- [State in a module](module-state.md): why own code may change none, and only packages are still rehearsed
 - [Loading sandboxes at once](loading-at-once.md): why a deploy with many schemas was slow
 - [Trial deploys](trial-deploys.md): why every end of a trial is a deployment, and what a comparison costs
 - [What packages expect](what-packages-expect.md): seeds at load, `crypto` and `URL`, and why zod was slow again

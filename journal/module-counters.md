@@ -2,6 +2,8 @@
 
 Every run starts from the module as it loaded, so `receipt:${++last}` names one key in every run, and receipts replace each other. [A finder at deploy](bugs/r3-6-plain-counter-repeats.md) went by syntax, in 1,075 lines, with 200 more for two shapes in packages. An independent check showed it wrong both ways: it missed `used.at(-1) + 1`, and refused a service that makes a local `new Ledger()`. Each shape that was added left the next.
 
+**Since.** Own code [may now change nothing](module-state.md). The rehearsals below remain for packages, and for code that was deployed at cluster version 26. The finder at deploy is deleted.
+
 ## Options
 
 | Option | Verdict |

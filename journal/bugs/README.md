@@ -442,6 +442,10 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [A retry was told `committed` by a query, though its payment had aborted](r3-3-query-ignores-its-id.md)
 - [A proxy that retried a 503 paid twice](r3-15-retrying-proxy-pays-twice.md)
 - [A rollback dropped newer workflows in silence](r3-15-rollback-drops-workflows.md)
+- [One request made a rehearsal take gigabytes](r5-8-rehearsal-takes-gigabytes.md)
+- [Counters in a module were missed, and sound code was aborted](r5-8-counters-are-missed-and-sound-code-aborted.md)
+- [A plugin of dayjs could not be deployed](r5-8-dayjs-plugin-is-refused.md)
+- [A re-export kept a stale CommonJS value](r5-8-reexport-keeps-a-stale-value.md)
 - [The dashboard paid twice, and showed one token's data to the next](r3-15-dashboard-pays-twice.md)
 - [The store's commands lost more than their operator was told](r3-10-commands-lose-more-than-they-say.md).
 - [A group started empty once every placement map was lost](r3-lost-map-starts-a-group-empty.md)

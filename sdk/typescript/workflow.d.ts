@@ -158,8 +158,10 @@ export function abort(code: string, message?: string): never;
 /**
  * Lets these packages, or these files by their paths from the entry's folder, draw random numbers
  * and read the clock as they load. Every run starts from what they got, so ids made from it repeat.
- * A workflow whose `run` is in one of them may also count in a variable, which starts again in every
- * run. A package that is named in a literal string may catch the error of a search for a file.
+ * A package that is named in a literal string may catch the error of a search for a file.
+ *
+ * A name such as `"main.ts#cache"` lets runs change that variable and what it holds, and
+ * `"main.ts#*"` any of that file or package. Every run still starts from the module as it loaded.
  */
 export function allowAtLoad(...names: string[]): void;
 

@@ -1,6 +1,6 @@
 // The deployment that both SDKs are tested against.
 
-import { abort, allowAtLoad, query, workflow, type Transaction } from "leaseflow";
+import { abort, query, workflow, type Transaction } from "leaseflow";
 
 export const notAWorkflow = 7;
 
@@ -30,15 +30,14 @@ export const decline = workflow({
   },
 });
 
-let hasRun = false;
-allowAtLoad("workflows.ts");
+// Its `lastIndex` counts. A variable's allowance would name this file, which tests import by many paths.
+const STEP = /./g;
 
 export const observe = workflow({
   run(tx) {
     console.log("observing", { now: tx.now });
-    const runs = hasRun ? 2 : 1;
-    hasRun = true;
-    return { now: tx.now, runs, random: Math.random() };
+    STEP.test("..");
+    return { now: tx.now, runs: STEP.lastIndex, random: Math.random() };
   },
 });
 

@@ -67,7 +67,7 @@ impl Note {
 }
 
 pub(crate) async fn run(args: Args) -> Result<()> {
-    let bundle = compile(&args.file)?;
+    let bundle = compile(&args.file)?.marked_for_version_26();
     let (code, options) = (bundle.encode().to_vec(), args.note.options(args.guards.allow_removing));
     let client = args.remote.connect().await?;
     let replaces = args.guards.replaces.map(DeploymentId);

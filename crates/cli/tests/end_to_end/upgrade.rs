@@ -134,6 +134,40 @@ async fn an_upgrade_rolls_can_be_undone_and_once_finalized_shuts_the_previous_re
 }
 
 #[tokio::test]
+async fn a_modules_state_has_the_previous_releases_rules_until_the_upgrade_is_finalized() {
+    let scratch = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let Upgrading { test, api, .. } = Upgrading::start(None, scratch.path()).await;
+    let deploy = |allowed: &str| {
+        let source = format!(
+            "import {{ allowAtLoad, workflow }} from 'leaseflow';
+             let line = 0, unseen; allowAtLoad({allowed});
+             export const number = workflow({{ run: () => (eval('unseen = 1'), ++line) }});"
+        );
+        api.command(&["deploy", &test.place.write("lines.ts", &source), "--allow-removing"])
+    };
+    deploy("'lines.ts'").fails_saying(r#"allowAtLoad("lines.ts#line")"#);
+    deploy("'lines.ts#line'").fails_saying("needs cluster version 27");
+    deploy("'lines.ts#line', 'lines.ts'").succeeds();
+    api.command(&["run", "number"]).succeeds();
+
+    let nodes = Vec::from_iter(test.cluster.nodes().iter().rev().cloned());
+    for node in nodes {
+        node.stop().unwrap();
+        run_by(&node, NEW).start().await.unwrap();
+        test.cluster.wait_until_ready().await.unwrap();
+    }
+    api.command(&["upgrade", "finalize"]).succeeds();
+    api.command(&["run", "number"]).succeeds();
+    deploy("'lines.ts#line'").succeeds();
+    let aborted = test.worker(0).run("number", json!(null)).await;
+    assert!(
+        aborted.body["message"].as_str().unwrap().contains("lines.ts#unseen"),
+        "{}",
+        aborted.body
+    );
+}
+
+#[tokio::test]
 async fn an_upgrade_rolls_on_postgres_too() {
     // PostgreSQL may run as another user, who must be able to reach its folder.
     let scratch = tempfile::tempdir().unwrap();

@@ -18,6 +18,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde_json::Value as Json;
 
 use super::allowances;
+use super::checks::{self, CHECKS};
+use super::reexports;
 use super::searches::LACKING;
 use super::unit::{Format, Unit, Units, by_name};
 use super::usage::EVERY_NAME;
@@ -108,7 +110,10 @@ pub(super) fn link(units: &[Unit]) -> Vec<Module> {
         modules[0].code += &format!(";import {{ check as __check }} from '{MISSES}'; __check();");
         modules.push(misses());
     }
-    [modules, facades].concat()
+    checks::guard_allowances(&mut modules[0], &allowed);
+    modules.extend(facades);
+    checks::add_calls(&mut modules);
+    modules
 }
 
 /// For each CommonJS file that is imported, the names whose values are copied.
@@ -329,6 +334,22 @@ if (missed) throw new Error({what} + ` would leave out ${{missed}}; export them 
             );
         }
     }
-    let imports = [("file".to_owned(), imported.module.name.clone())].into();
+    let mut imports = BTreeMap::from([("file".to_owned(), imported.module.name.clone())]);
+    // Syntax cannot show every way to assign a name, but the top level's assignments can be seen.
+    let passed = reexports::passed_on(importer, &imported.module.name, by_name);
+    if importer.loading.is_in_place && !passed.is_empty() {
+        let specifier = specifier.trim_end_matches(NAMESPACE_SUFFIX);
+        let fault = format!("{} (in {})", reexports::advice(specifier), importer.module.name);
+        let passed = Json::from_iter(passed.into_iter().filter(|it| names.contains(it)));
+        imports.insert(CHECKS.to_owned(), CHECKS.to_owned());
+        code += &format!(
+            "import {{ checks }} from '{CHECKS}';
+checks.push(() => {{ for (const name of {passed}) {{
+  const now = Object.getOwnPropertyDescriptor(Object(all), name);
+  if (now && 'value' in now && !Object.is(now.value, read(name))) throw new Error(name + {});
+}} }});",
+            Json::from(fault)
+        );
+    }
     Module { name, code, imports, origins: Vec::new() }
 }

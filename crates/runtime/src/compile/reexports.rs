@@ -35,6 +35,12 @@ pub(super) struct Assignments {
     /// Properties that it assigns at any time, on what it has imported.
     imported: BTreeSet<String>,
     getters: Vec<(String, Read)>,
+    /// Properties that its functions assign on their own parameters and variables.
+    local_members: BTreeSet<String>,
+    /// It lets its exports, or a `this`, get into such a parameter or variable.
+    lets_exports_go: bool,
+    /// One of its functions passes its exports to another, which may assign a computed name.
+    passes_exports: bool,
 }
 
 impl Assignments {
@@ -63,10 +69,7 @@ pub(super) fn stale(units: &[Unit]) -> Option<(Place, String)> {
             let names = name.map_or_else(|| exported_names(from, &all), |it| [it.clone()].into());
             let name = names.into_iter().find(|it| may_change(&all, from, it))?;
             let is_it = |it: &&(String, u32)| unit.module.imports.get(&it.0) == Some(file);
-            let message = format!(
-                "{name} of \"{specifier}\" may be assigned after that file has loaded, and this \
-                 export would keep its first value; import it from \"{specifier}\" where it is used"
-            );
+            let message = name + &advice(specifier);
             Some((unit.usage.specifiers.iter().find(is_it)?.1, message))
         })
     };
@@ -74,9 +77,36 @@ pub(super) fn stale(units: &[Unit]) -> Option<(Place, String)> {
     commonjs_by_tsc.find_map(|(number, unit)| stale_in(unit).map(|(at, why)| ((number, at), why)))
 }
 
+/// Follows a name that may be stale.
+pub(super) fn advice(specifier: &str) -> String {
+    format!(
+        " of \"{specifier}\" may be assigned after that file has loaded, and this export would keep \
+         its first value; import it from \"{specifier}\" where it is used"
+    )
+}
+
+/// The names of a CommonJS file that `unit` exports again.
+pub(super) fn passed_on(unit: &Unit, file: &str, all: &Units<'_>) -> BTreeSet<String> {
+    let is_it = |specifier: &String| unit.file_of(specifier).is_some_and(|it| it == file);
+    let named = unit.loading.enums.passed_on().filter(|it| is_it(it.0)).map(|it| it.1.clone());
+    let starred = unit.loading.exports.stars().any(is_it).then(|| exported_names(all[file], all));
+    named.chain(starred.into_iter().flatten()).collect()
+}
+
+/// Whether a helper, in this file or in one that it requires, may assign `name` on its exports.
+fn may_assign_through_helper(units: &Units<'_>, file: &Unit, name: &str) -> bool {
+    let own = &file.loading.assignments;
+    let may_compute = own.passes_exports && name != "default";
+    let required = file.module.imports.values().map(|it| &units[it.as_str()].loading.assignments);
+    own.lets_exports_go
+        && required.chain([own]).any(|it| {
+            it.local_members.contains(name) || may_compute && it.local_members.contains(EVERY_NAME)
+        })
+}
+
 fn may_change<'a>(units: &Units<'a>, file: &'a Unit, name: &'a str) -> bool {
     let (mut seen, mut left) = (BTreeSet::new(), vec![(file, name)]);
-    while let Some((Unit { module, usage, loading, format, .. }, name)) = left.pop() {
+    while let Some((unit @ Unit { module, usage, loading, format, .. }, name)) = left.pop() {
         if !seen.insert((&module.name, name)) {
             continue;
         }
@@ -87,7 +117,8 @@ fn may_change<'a>(units: &Units<'a>, file: &'a Unit, name: &'a str) -> bool {
         };
         let own = &loading.assignments;
         let assigned = if *format == Format::CommonJs { &own.members } else { &own.variables };
-        if has_it(assigned) || units.values().any(assigns_it) {
+        let is_helped = *format == Format::CommonJs && may_assign_through_helper(units, unit, name);
+        if has_it(assigned) || is_helped || units.values().any(assigns_it) {
             return true;
         }
         let reexported = usage.reexported.iter().filter_map(|it| module.imports.get(it));
@@ -186,7 +217,43 @@ impl<'a> Finder<'a, '_> {
             Expression::ThisExpression(_) => !is_constructor && name.is_some(),
             _ => name.is_some() && !self.is_local(self.symbol(object), function),
         };
-        self.found.members.extend(may_be_exports.then(|| name.unwrap_or(EVERY_NAME).to_owned()));
+        let names = match object {
+            _ if may_be_exports => &mut self.found.members,
+            Expression::ThisExpression(_) if is_constructor => return,
+            _ => &mut self.found.local_members,
+        };
+        names.insert(name.unwrap_or(EVERY_NAME).to_owned());
+    }
+
+    /// Notes where the exports go, unless `value` is something else, or only a member is used.
+    fn use_value(&mut self, value: &Expression<'_>) {
+        let is_constructor = self.functions.last().is_some_and(|it| it.1);
+        let is_this = matches!(value, Expression::ThisExpression(_));
+        if !(self.is_exports(value) || is_this && !is_constructor) {
+            return;
+        }
+        let is_called_later = !self.functions.is_empty();
+        match self.ancestors.last() {
+            Some(AstKind::CallExpression(call)) if call.callee.span() != value.span() => {
+                let object = call.callee.get_member_expr().map(|it| it.object());
+                if object.is_some_and(|it| it.is_specific_id("Object") || it.is_specific_id("JSON"))
+                {
+                    return;
+                }
+                self.found.passes_exports |= is_called_later && !is_this;
+            }
+            Some(
+                AstKind::StaticMemberExpression(_)
+                | AstKind::ComputedMemberExpression(_)
+                | AstKind::CallExpression(_)
+                | AstKind::UnaryExpression(_)
+                | AstKind::BinaryExpression(_)
+                | AstKind::ExpressionStatement(_),
+            ) => return,
+            Some(AstKind::AssignmentExpression(it)) if sets_exports(it) => return,
+            _ => {}
+        }
+        self.found.lets_exports_go = true;
     }
 
     fn assign_variable(&mut self, name: &IdentifierReference<'_>) {
@@ -296,6 +363,11 @@ impl<'a> Visit<'a> for Finder<'a, '_> {
     fn leave_node(&mut self, node: AstKind<'a>) {
         self.ancestors.pop();
         self.functions.pop_if(|it| node.is_function_like() && it.0 == node.span());
+    }
+
+    fn visit_expression(&mut self, value: &Expression<'a>) {
+        self.use_value(value);
+        walk::walk_expression(self, value);
     }
 
     fn visit_simple_assignment_target(&mut self, target: &SimpleAssignmentTarget<'a>) {

@@ -80,6 +80,7 @@ impl Buffers {
 pub(super) struct Program {
     pub context: Context,
     pub tx: Permanent,
+    pub make_tx: Permanent,
     pub show: Permanent,
     pub describe_error: Permanent,
     pub reject_value: Permanent,

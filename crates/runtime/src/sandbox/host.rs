@@ -54,6 +54,9 @@ const FUNCTIONS: &[(&CStr, Function)] = &[
         super::patched::parse_date_as_upstream(context, text)
     }),
     (c"isAccepted", |call, context, _| Ok(context.boolean(call.limits.is_accepted))),
+    (c"hasHolders", |call, context, _| {
+        Ok(context.boolean(!call.bundle.is_from_before_version_27()))
+    }),
     // Past itself and `checkSurplus`.
     (c"isMethodCall", |_, context, _| Ok(context.boolean(is_method_call(context, 2, false)))),
     (c"now", |call, context, _| Ok(context.number(call.now(context)))),

@@ -47,6 +47,9 @@ export function allowAtLoad(...names) {
   for (const name of names) host.allowAtLoad(name);
 }
 
+// See `compile/checks.rs`, whose code also runs where this is missing.
+if (host.hasHolders()) allowAtLoad.knowsVariables = true;
+
 const workflowsByName = new Map();
 
 host.listWorkflows = (module) => {
@@ -59,6 +62,7 @@ host.listWorkflows = (module) => {
     return [name, definition, keys, run, limits, isQuery, String(definition.run.fileName)];
   });
   warmSchemas();
+  settleUrls();
   endLeniency();
   return rows;
 };
@@ -123,10 +127,12 @@ function put(key, value, options, surplus) {
 }
 
 const { get, add, take, expire, expiresAt, emit, step } = host;
-host.tx = Object.defineProperties(
-  { get, put, delete: host.delete, add, take, expire, expiresAt, sorted, emit, schedule, step },
-  { now: { get: host.now, enumerable: true }, id: { get: host.id, enumerable: true } },
-);
+host.makeTx = () =>
+  Object.defineProperties(
+    { get, put, delete: host.delete, add, take, expire, expiresAt, sorted, emit, schedule, step },
+    { now: { get: host.now, enumerable: true }, id: { get: host.id, enumerable: true } },
+  );
+host.tx = host.makeTx();
 
 // Errors
 

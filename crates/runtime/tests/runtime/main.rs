@@ -19,6 +19,7 @@ mod schemas;
 mod seeding;
 mod settings;
 mod stand_ins;
+mod state;
 mod stored;
 mod support;
 mod times;

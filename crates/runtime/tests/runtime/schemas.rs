@@ -63,7 +63,7 @@ fn a_check_that_another_copy_might_pass_aborts() {
 
 #[test]
 fn what_a_schema_builds_on_first_use_is_built_at_load() {
-    let mut sandbox = load(&format!(
+    let mut sandbox = load_counting(&format!(
         "{SCHEMA} const built = new Set();
         const lazy = (name, parts) => ({{ parts, ...schema((value) => (built.add(name), {{ value }})) }});
         const Constant = lazy('constant');

@@ -121,6 +121,10 @@ fn a_name_of_commonjs_that_may_change_is_not_exported_again() {
         "let now = 0; module.exports = { get fee() { return now }, set: (fee) => now = fee }",
         "let now = 0; Object.defineProperty(exports, 'fee', { get: () => now }); exports.set = (fee) => now = fee",
         "exports.fee = 0; exports.set = require('./setter')",
+        "function put(to, fee) { to.fee = fee } exports.fee = 0; exports.set = (fee) => put(exports, fee)",
+        "function put(to, name, it) { to[name] = it } exports.fee = 0; exports.set = (it) => put(exports, 'fee', it)",
+        "module.exports = { fee: 0, set(fee) { const self = this; self.fee = fee } }",
+        "const setterOf = (to) => function (fee) { ((it) => it.fee = fee)(to) }; exports.fee = 0; exports.set = setterOf(exports)",
         "module.exports = require('./inner')",
         "const inner = require('./inner'); exports.set = inner.set;
         Object.defineProperty(exports, 'fee', { get: function () { return inner.fee } })",
@@ -139,6 +143,16 @@ fn a_name_of_commonjs_that_may_change_is_not_exported_again() {
                 "{tariff}: {error}"
             );
         }
+    }
+}
+
+#[test]
+fn a_name_of_commonjs_that_the_top_level_has_changed_by_any_means_is_not_exported_again() {
+    let main = "import { fee, set } from './index'; set(30); export const result = fee";
+    let tariff = "exports.fee = 0; exports.set = Reflect.set.bind(null, exports, 'fee')";
+    for barrel in BARRELS {
+        let error = refusal(COMMONJS, &[("tariff.js", tariff), ("index.ts", barrel)], main);
+        assert!(error.contains("index.ts") && error.contains("first value"), "{error}");
     }
 }
 

@@ -15,6 +15,7 @@ use leaseflow_protocol::membership::{DeploymentId, Note, View};
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::store::{MetaRequest, Reply, Request, Store};
 use leaseflow_protocol::trial::Trial;
+use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_runtime::{Bundle, Limits, LoadError, Sandbox};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::spawn_blocking;
@@ -102,11 +103,20 @@ pub(crate) async fn try_out(
         let _permit = permit;
         let bundle = Bundle::decode(&code)
             .map_err(|error| Problem::new(Code::BadRequest, error.to_string()))?;
-        let sandbox = Sandbox::load(&bundle, limits).map_err(|error| {
-            let ours = matches!(error, LoadError::System(_));
-            Problem::new(if ours { Code::Unavailable } else { Code::BadRequest }, error.to_string())
-        })?;
-        Ok(sandbox.workflows())
+        let load = |bundle: &Bundle| {
+            Sandbox::load(bundle, limits).map_err(|error| {
+                let ours = matches!(error, LoadError::System(_));
+                Problem::new(
+                    if ours { Code::Unavailable } else { Code::BadRequest },
+                    error.to_string(),
+                )
+            })
+        };
+        // Version 26's rules would take a plain counter, and then abort each of its runs.
+        if !limits.is_accepted && bundle.is_from_before_version_27() {
+            load(&bundle.clone().marked_as_new())?;
+        }
+        Ok(load(&bundle)?.workflows())
     })
     .await
 }
@@ -137,10 +147,22 @@ pub(crate) async fn check_none_is_removed(
     Err(Problem::new(Code::BadRequest, message))
 }
 
-/// Gives a new deployment this release's rules, even if the previous release compiled it.
-/// Bytes that are no bundle are left for [`try_out`] to refuse.
-pub(crate) fn as_new(code: Value) -> Value {
-    Bundle::decode(&code).map_or(code, |bundle| bundle.marked_as_new().encode())
+/// Gives a new deployment the rules of the cluster's version, which all its workers know, whichever
+/// release compiled it. Bytes that are no bundle are left for [`try_out`] to refuse.
+pub(crate) fn as_new(code: Value, version: ClusterVersion) -> Value {
+    let mark = match version >= ClusterVersion::MODULE_STATE {
+        true => Bundle::marked_as_new,
+        false => Bundle::marked_for_version_26,
+    };
+    Bundle::decode(&code).map_or(code, |bundle| mark(bundle).encode())
+}
+
+/// Refuses code that was accepted, by another cluster, under rules that this one lacks.
+pub(crate) fn check_rules(code: &[u8], version: ClusterVersion) -> Result<(), Problem> {
+    if Bundle::decode(code).is_ok_and(|it| !it.is_from_before_version_27()) {
+        version.require(ClusterVersion::MODULE_STATE, "this deployment")?;
+    }
+    Ok(())
 }
 
 /// Makes `code` current, and waits until every worker serves it or something newer.

@@ -46,7 +46,12 @@ pub(super) async fn deploy(call: Call, body: Body) -> Reply<Deployed> {
     let options: DeployOptions = call.query()?;
     call.audit("deploy", &options.message).await?;
     let permit = call.acquire(&call.shell.limits.trial_loads).await?;
-    let code = if options.was_accepted { code.into() } else { deployments::as_new(code.into()) };
+    let (mut code, version) =
+        (Value::from(code), call.ask(call.shell.current_view()).await?.version);
+    match options.was_accepted {
+        true => deployments::check_rules(&code, version)?,
+        false => code = deployments::as_new(code, version),
+    }
     switch_to(&call, code, options, permit).await
 }
 

@@ -62,7 +62,7 @@ pub(super) async fn begin(call: Call, body: Body) -> Reply<Deployed> {
     let kind = if compare { "compared" } else { "live" };
     call.audit("trial-begin", format!("{percent}% {kind} {message}").trim_end()).await?;
     let permit = call.acquire(&call.shell.limits.trial_loads).await?;
-    let code = deployments::as_new(code.into());
+    let code = deployments::as_new(code.into(), view.version);
     let workflows = deployments::try_out(code.clone(), Limits::default(), permit).await?;
     if !allow_removing {
         let check = deployments::check_none_is_removed(&call.shell, view.deployment, &workflows);

@@ -6,7 +6,7 @@ import { z } from "zod";
 import { cases } from "./cases.js";
 
 // Its generator of mixtures steps a seed.
-allowAtLoad("cases.js");
+allowAtLoad("cases.js", "cases.js#*");
 
 export const tryCase = workflow({
   limits: { cpuMs: 500, resultBytes: 256 << 10 },

@@ -25,7 +25,7 @@ export const code = workflow({
 
 // Gives what an earlier run left in a module's variable, a global and a prototype.
 let left = 0;
-allowAtLoad("workflows.ts");
+allowAtLoad("workflows.ts", "workflows.ts#left", "globalThis");
 export const carry = workflow({
   run() {
     const seen = [left, globalThis.left ?? 0, [].left ?? 0];

@@ -15,7 +15,7 @@ const BYTES_MAX: usize = 16 << 20;
 const CALLS_KEPT: usize = 1024;
 
 /// A call that succeeded, with its answer.
-pub(super) enum Logged {
+pub(in crate::sandbox) enum Logged {
     Get(Option<Value>),
     Set(Option<Value>, Option<Deadline>),
     ExpiresAt(Option<u64>),
@@ -61,7 +61,7 @@ impl Log {
     }
 
     /// Gives nothing if some were left out.
-    pub(super) fn calls(&self) -> Option<Vec<(&str, &Logged)>> {
+    pub(in crate::sandbox) fn calls(&self) -> Option<Vec<(&str, &Logged)>> {
         let mut names = self.names.as_str();
         let calls = self.calls.iter().map(|(length, call)| {
             let name;

@@ -14,6 +14,7 @@ use serde_json::{Value as Json, json};
 
 use super::effects::{Effects, shared_bytes};
 use super::log::Logged;
+use super::parsing::{Budget, parse};
 
 /// A rehearsal that passes more than this is stopped, since no limit of the real transaction holds.
 const WRITTEN_BYTES_MAX: usize = 32 << 20;
@@ -23,23 +24,20 @@ type Address = (String, Option<SortKey>);
 type Values = BTreeMap<Address, Option<Value>>;
 
 #[derive(Clone)]
-pub(super) struct Stage<'a> {
+pub(in crate::sandbox) struct Stage<'a> {
     calls: Rc<[(&'a str, &'a Logged)]>,
     id: Option<String>,
     /// A key that the real run did not read then has the value of the most similar that it did.
     is_for_neighbour: bool,
     read: Values,
     written: Values,
+    /// Each of `written`, in the order of their first writes.
+    order: Vec<Address>,
     deadlines: BTreeMap<String, Option<Deadline>>,
     /// Those that are in no key: events, timers, and the amounts of takes.
-    queued: Effects,
+    queued: Vec<(&'static str, String, Value)>,
     timers: usize,
     written_bytes: usize,
-}
-
-/// Text that is nested too deeply to parse is compared whole.
-fn parse(json: &[u8]) -> Json {
-    serde_json::from_slice(json).unwrap_or_else(|_| String::from_utf8_lossy(json).into())
 }
 
 fn entries_of(page: &[u8]) -> Vec<(SortKey, Value)> {
@@ -54,7 +52,10 @@ fn entries_of(page: &[u8]) -> Vec<(SortKey, Value)> {
 
 impl<'a> Stage<'a> {
     /// The keys as the run that made these calls found them.
-    pub(super) fn before(calls: Vec<(&'a str, &'a Logged)>, id: Option<&'a str>) -> Self {
+    pub(in crate::sandbox) fn before(
+        calls: Vec<(&'a str, &'a Logged)>,
+        id: Option<&'a str>,
+    ) -> Self {
         let (mut read, mut replaced) = (Values::new(), HashSet::default());
         // For each key that was counted in: by how much so far, and the least that it had.
         let mut counts = BTreeMap::<&str, (i128, i128)>::new();
@@ -96,7 +97,7 @@ impl<'a> Stage<'a> {
         for (name, (_, least)) in counts {
             read.entry((name.to_owned(), None)).or_insert(Some(least.to_string().into()));
         }
-        let (written, deadlines, queued) = Default::default();
+        let (written, order, deadlines, queued) = Default::default();
         let (calls, id, is_for_neighbour) = (calls.into(), id.map(String::from), false);
         Self {
             calls,
@@ -104,6 +105,7 @@ impl<'a> Stage<'a> {
             is_for_neighbour,
             read,
             written,
+            order,
             deadlines,
             queued,
             timers: 0,
@@ -148,20 +150,24 @@ impl<'a> Stage<'a> {
         (self.id, self.is_for_neighbour) = (id, true);
     }
 
-    pub(super) fn effects(&self, result: &[u8]) -> Effects {
-        let mut effects = self.queued.clone();
-        let mut note = |kind, name, value| effects.0.entry(kind).or_default().insert(name, value);
-        note("result", String::new(), parse(result));
-        for ((name, entry), value) in &self.written {
-            let value = value.as_deref().map_or(Json::Null, parse);
+    pub(super) fn effects(&self, result: &[u8], keeps_order: bool) -> Effects {
+        let (mut effects, mut budget) = (Effects::new(keeps_order), Budget::default());
+        effects.note("result", String::new(), budget.parse(result));
+        for address @ (name, entry) in &self.order {
+            let value = self.written[address].as_deref().map_or(Json::Null, |it| budget.parse(it));
             match entry {
-                Some(key) => note("entry", format!("{name} {}", parse(&key.to_json())), value),
-                None => note("key", name.clone(), value),
-            };
+                Some(key) => {
+                    effects.note("entry", format!("{name} {}", parse(&key.to_json())), value)
+                }
+                None => effects.note("key", name.clone(), value),
+            }
+        }
+        for (kind, name, item) in &self.queued {
+            effects.append(kind, name, budget.parse(item));
         }
         for (name, deadline) in &self.deadlines {
             if let Some(Deadline::At { unix_ms: ms } | Deadline::After { ttl_ms: ms }) = deadline {
-                note("deadline of", name.clone(), (*ms).into());
+                effects.note("deadline of", name.clone(), (*ms).into());
             }
         }
         effects
@@ -182,24 +188,25 @@ impl<'a> Stage<'a> {
     }
 
     fn spend(&mut self, name: &str, value: &[u8]) -> Result<(), Stop> {
-        self.written_bytes += size_of::<Value>() + name.len() + value.len();
+        self.written_bytes += size_of::<Logged>() + name.len() + value.len();
         if self.written_bytes > WRITTEN_BYTES_MAX { Err(Stop) } else { Ok(()) }
     }
 
     fn write(&mut self, address: Address, value: Option<Value>) -> Result<(), Stop> {
         self.spend(&address.0, value.as_deref().unwrap_or_default())?;
-        self.written.insert(address, value);
+        if self.written.insert(address.clone(), value).is_none() {
+            self.order.push(address);
+        }
         Ok(())
     }
 
-    fn queue(&mut self, kind: &'static str, name: &str, item: Json) {
-        let items = self.queued.0.entry(kind).or_default().entry(name).or_insert(json!([]));
-        items.as_array_mut().expect("it was made as one").push(item);
+    fn queue(&mut self, kind: &'static str, name: &str, item: Value) {
+        self.queued.push((kind, name.to_owned(), item));
     }
 
     /// A key is known to have only what the real run took, so its value would not show a larger take.
     fn ask(&mut self, key: &str, amount: u64) -> Result<(), Stop> {
-        self.queue("takes of", key, amount.into());
+        self.queue("takes of", key, amount.to_string().into());
         self.spend(key, &[])
     }
 
@@ -220,15 +227,16 @@ impl<'a> Stage<'a> {
         let is_within = |key: &SortKey| (&*range.start..&*range.end).contains(&key.encoded());
         let all = self.read.iter().chain(&self.written).filter(|((it, _), _)| it == name);
         let all = BTreeMap::from_iter(all.filter_map(|((_, key), it)| Some((key.as_ref()?, it))));
-        let mut entries = Vec::from_iter(all.into_iter().filter_map(|(key, value)| {
-            let value = value.as_ref().filter(|_| is_within(key))?;
-            Some(json!({ "key": parse(&key.to_json()), "value": parse(value) }))
-        }));
+        let present = all.into_iter().filter_map(|(key, value)| Some((key, value.as_ref()?)));
+        let mut entries = Vec::from_iter(present.filter(|(key, _)| is_within(key)));
         if range.reverse {
             entries.reverse();
         }
         let has_more = entries.len() > range.limit;
-        entries.truncate(range.limit);
+        let entries =
+            Vec::from_iter(entries.into_iter().take(range.limit).map(
+                |(key, value)| json!({ "key": parse(&key.to_json()), "value": parse(value) }),
+            ));
         // The real run may have been told of more than it went on to read.
         let asked = SortedCall::Range(range.clone());
         let real = self.answer(|it, call| match call {
@@ -309,18 +317,16 @@ impl Transaction for Stage<'_> {
 
     fn emit(&mut self, topic: &str, value: Value) -> Result<(), Stop> {
         self.spend(topic, &value)?;
-        self.queue("events of", topic, parse(&value));
+        self.queue("events of", topic, value);
         Ok(())
     }
 
     fn schedule(&mut self, timer: Schedule<'_>) -> Result<Scheduled, Stop> {
         let Schedule { workflow, arguments, at_ms, id } = timer;
         self.spend(workflow, &arguments)?;
-        self.queue(
-            "timers of",
-            workflow,
-            json!({"id": id, "atMs": at_ms, "args": parse(&arguments)}),
-        );
+        let (name, arguments) = (Json::from(id), String::from_utf8_lossy(&arguments));
+        let item = format!(r#"{{"id":{name},"atMs":{at_ms},"args":{arguments}}}"#);
+        self.queue("timers of", workflow, item.into());
         let mut real = self.calls.iter().filter_map(|(_, call)| match call {
             Logged::Schedule { answer, .. } => Some((**answer).clone()),
             _ => None,

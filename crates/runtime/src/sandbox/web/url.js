@@ -21,6 +21,15 @@ function parseQuery(query) {
   });
 }
 
+// A URL does some work when it is first read. In a run, that would be a change to the module.
+let loadedUrls = host.hasHolders() ? [] : undefined;
+
+function settleUrls() {
+  const urls = loadedUrls?.map((it) => it.deref()) ?? [];
+  loadedUrls = undefined;
+  for (const url of urls) ignoringErrors(() => url && [url.href, url.searchParams]);
+}
+
 // Gives `params` the pairs of a URL's `search`, and has it call `onChange` from then on.
 let followUrl;
 
@@ -159,6 +168,7 @@ class URL {
     if (!lines) throw Object.assign(new TypeError("Invalid URL"), { code: "ERR_INVALID_URL" });
     this.#parts = lines.split("\n");
     this.#isBehindParams = false;
+    loadedUrls?.push(new WeakRef(this));
   }
 
   #change(href, part, value) {
