@@ -116,6 +116,7 @@ fn a_change_that_no_deploy_saw_aborts_its_run() {
             let (top_level, body) = (format!("{import}{top_level}"), format!("{call}{body}"));
             let error = exception(&program(&top_level, &body)).unwrap_or_default();
             assert!(error.contains("this run changes"), "{top_level} {body}: {error}");
+            assert!(!error.contains("node_modules"), "{top_level} {body}: {error}");
             let allowed = program(&format!("{}; {top_level}", remedy(&error)), &body);
             assert_eq!(exception(&allowed), None, "{top_level} {body}");
         }
