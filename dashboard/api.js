@@ -15,6 +15,10 @@ const REPEATED_PATH_BYTES_MAX = 4096;
 const TOKEN_ITEM = "leaseflow-token";
 /** Why the last token was refused, until the dialog has said so. */
 const COMPLAINT_ITEM = "leaseflow-complaint";
+/** Stands for the present token, in the entries of the tab's history that it has seen. */
+const VISIT_ITEM = "leaseflow-visit";
+const STRIPPED =
+  "a proxy removes both Leaseflow-Target and Accept, so a changed name would go unnoticed; have it pass one";
 
 const find = (selector) => document.querySelector(selector);
 
@@ -24,6 +28,11 @@ let asking;
 let isUntried = false;
 /** Stands for the sign-in that the dialog shows. An earlier one stops. */
 let signingIn;
+/** Whether the last read came to the worker without its target. No change is sent then. */
+let isStripped = false;
+
+/** The id of the cluster that last said which it is. @type {string | undefined} */
+export let cluster;
 
 /** @typedef {{ status: number, text: string, body: any, headers: Headers }} Answer */
 
@@ -31,11 +40,13 @@ let signingIn;
  * Never throws. With no answer from the worker itself, the status is 0 and the body is that
  * of an `unknown`, as the request may have arrived.
  * @param {string} method @param {string} path
- * @param {{ body?: string, headers?: object, expected?: string }} options `expected` is a member
- *   that the body of a 200 has, unless that is an outcome
+ * @param {{ body?: string, headers?: object, expected?: string, onParting?: () => string }} options
+ *   `expected` is a member that the body of a 200 has, unless that is an outcome. `onParting` is
+ *   called if the call ends with the page, since its token is refused, and gives what to say of it.
  * @returns {Promise<Answer>}
  */
-export async function call(method, path, { body, headers, expected } = {}) {
+export async function call(method, path, { body, headers, expected, onParting } = {}) {
+  if (isStripped && method !== "GET") return standIn("refused", STRIPPED);
   const accept = path.length < REPEATED_PATH_BYTES_MAX ? `*/*; target="/${path}"` : "*/*";
   const told = { accept, "leaseflow-timeout-ms": TIMEOUT_MS, "leaseflow-target": `/${path}` };
   for (;;) {
@@ -46,13 +57,19 @@ export async function call(method, path, { body, headers, expected } = {}) {
       body,
       headers: { ...told, ...credentials, ...headers },
     });
+    const lacksTarget = answer.headers.get("leaseflow-target") === "missing";
+    if (method === "GET" && answer.status !== 0) isStripped = lacksTarget;
+    if (lacksTarget) return unknown(STRIPPED);
+    cluster = answer.headers.get("leaseflow-cluster") ?? cluster;
     if (answer.status !== 401) {
       isUntried &&= answer.status === 0 || token !== currentToken();
       return answer;
     }
     if (token !== currentToken()) continue;
-    if (token) sessionStorage.setItem(COMPLAINT_ITEM, answer.body.message);
-    if (token && !isUntried) await forgetToken();
+    const isParting = token && !isUntried;
+    const complaint = [answer.body.message, isParting && onParting?.()].filter(Boolean).join(". ");
+    if (token) sessionStorage.setItem(COMPLAINT_ITEM, complaint);
+    if (isParting) await forgetToken();
     await (asking ??= askForToken());
   }
 }
@@ -91,8 +108,11 @@ function isWorkers({ status, body }, expected) {
 }
 
 /** @param {string} message @returns {Answer} */
-function unknown(message) {
-  const body = { status: "unknown", code: "unavailable", message };
+export const unknown = (message) => standIn("unknown", message);
+
+/** @param {"refused" | "unknown"} status @param {string} message @returns {Answer} */
+function standIn(status, message) {
+  const body = { status, code: "unavailable", message };
   return { status: 0, text: JSON.stringify(body), body, headers: new Headers() };
 }
 
@@ -153,11 +173,19 @@ export const hasToken = () => currentToken() !== null;
 export function forgetToken() {
   withholdRunsOf(currentToken());
   sessionStorage.removeItem(TOKEN_ITEM);
-  // The address may name a key or an id.
-  history.replaceState(null, "", location.hash.split("?")[0] || "#/");
+  sessionStorage.removeItem(VISIT_ITEM);
+  claimAddress();
   document.body.hidden = true;
   location.reload();
   return (asking = new Promise(() => {}));
+}
+
+/** An address may name a key or an id, so one that an earlier token has seen loses its query. */
+export function claimAddress() {
+  const visit = sessionStorage.getItem(VISIT_ITEM) ?? String(Math.random());
+  sessionStorage.setItem(VISIT_ITEM, visit);
+  const isOwn = (history.state?.visit ?? visit) === visit;
+  history.replaceState({ visit }, "", isOwn ? undefined : location.hash.split("?")[0] || "#/");
 }
 
 /** The path and query of a call about `name`. Browsers and proxies rewrite only paths. */

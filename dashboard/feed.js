@@ -25,11 +25,14 @@ export const feed = {
   deployedUnixMs: undefined,
 };
 
-/** Calls `onChange` after each try, for as long as the token may ask. */
+/** Calls `onChange` after each try, for as long as the token may ask. Then it only watches the token. */
 export async function follow(onChange) {
   for (;;) {
     const started = performance.now();
-    if (!document.hidden) {
+    if (feed.isForbidden) {
+      // Each refusal would be counted in the audit log, and any good token may ask for nothing.
+      if (!document.hidden) await call("GET", "v1/");
+    } else if (!document.hidden) {
       const late = setTimeout(() => {
         if (feed.overview) feed.problem ??= `the worker at ${location.host} has not answered yet`;
         onChange();
@@ -40,8 +43,6 @@ export async function follow(onChange) {
       feed.problem = status === 200 || feed.isForbidden ? undefined : body.message;
       if (status === 200) take(body);
       onChange();
-      // Each refusal would be counted in the audit log.
-      if (feed.isForbidden) return;
     }
     const pauseMs = Math.max(PAUSE_MS_MIN, started + INTERVAL_MS - performance.now());
     await new Promise((resolve) => setTimeout(resolve, pauseMs));

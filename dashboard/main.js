@@ -4,7 +4,7 @@
 // - `draw(feed)`, which gives all that it shows, and is called again each second;
 // - `open(parameters)`, which gives a page with forms, and is called once.
 
-import { forgetToken, hasToken } from "./api.js";
+import { claimAddress, forgetToken, hasToken } from "./api.js";
 import { element, show } from "./dom.js";
 import { feed, follow } from "./feed.js";
 import { clusterState, notices } from "./health.js";
@@ -39,6 +39,7 @@ const find = (selector) => document.querySelector(selector);
 let page;
 
 function navigate() {
+  claimAddress();
   const [, path, query] = /^#?\/*([^?]*)(.*)/s.exec(location.hash);
   page = PAGES.get(path) ?? overview;
   document.title = `${page.title} · Leaseflow`;

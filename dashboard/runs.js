@@ -14,7 +14,8 @@ const DECIDED = "leaseflow-decided:";
  * @property {string} id
  * @property {number} [firstSentMs] never made up for an id that the user chose
  * @property {boolean} isTyped whether the user chose the id
- * @property {number} [sentMs] when this browser last sent it
+ * @property {number} [sentMs] when this browser first sent it
+ * @property {string} [cluster] the one that it was sent to, which alone knows its id
  * @property {string} [owner] a digest of the token that sent it
  * @property {string} [workflow] absent if it is not this token's to see
  * @property {string} [args] likewise
@@ -29,8 +30,23 @@ function digest(text) {
 /** It is too short to help in guessing the token. @param {string | null} token */
 const ownerOf = (token) => (token === null ? undefined : digest(token).slice(0, 8));
 
-/** The spacing of the arguments does not count. @param {Pick<Run, "workflow" | "args">} run */
-export const requestOf = ({ workflow, args }) =>
+/** As in the API, how the arguments are spelled does not count. @param {Pick<Run, "workflow" | "args">} run */
+export function requestOf(run) {
+  try {
+    return digest(JSON.stringify([run.workflow, JSON.parse(run.args, inOneSpelling)]));
+  } catch {
+    return requestAsSpelled(run);
+  }
+}
+
+/** @param {string} _ @param {unknown} value */
+function inOneSpelling(_, value) {
+  if (typeof value !== "object" || value === null || Array.isArray(value)) return value;
+  return Object.fromEntries(Object.entries(value).sort(([one], [other]) => (one < other ? -1 : 1)));
+}
+
+/** An earlier release has kept its runs under this. @param {Pick<Run, "workflow" | "args">} run */
+export const requestAsSpelled = ({ workflow, args }) =>
   digest(JSON.stringify([workflow, args.match(/"(?:[^"\\]|\\.)*"|[\w.+-]+|\S/g)]));
 
 /** @param {Run} run @returns {Run} */
@@ -48,7 +64,7 @@ const stored = () =>
 
 /** @param {Run} run @param {string | null} token */
 export const remember = (run, token) =>
-  store({ ...run, sentMs: Date.now(), owner: ownerOf(token) });
+  store({ sentMs: Date.now(), ...run, owner: ownerOf(token) });
 
 /** @param {Run} run */
 export const forget = (run) => localStorage.removeItem(UNSETTLED + run.id);

@@ -1,7 +1,7 @@
 // The latest trial, on the page of deployments: old code beside new, and ending it.
 
 import { call } from "./api.js";
-import { element } from "./dom.js";
+import { element, show } from "./dom.js";
 import { count, plural, sum } from "./format.js";
 import { badge, card, column, hint, link, name, notice, numeric, padded, table } from "./parts.js";
 import { code } from "./text.js";
@@ -16,6 +16,7 @@ import { code } from "./text.js";
  * @typedef {(...news: Element[]) => Promise<void>} Redraw
  */
 
+const INTERVAL_MS = 2000;
 const STATES = {
   open: ["warn", "open"],
   promoted: ["good", "promoted"],
@@ -23,13 +24,40 @@ const STATES = {
   failed: ["bad", "stopped itself"],
 };
 
+export const latestTrial = () => call("GET", "v1/trial", { expected: "trial" });
+
 /** There are none if there has been no trial. @param {Redraw} redraw @returns {Promise<Element[]>} */
 export async function trialCards(redraw) {
-  const { status, body } = await call("GET", "v1/trial", { expected: "trial" });
+  const { status, body } = await latestTrial();
   if (status !== 200) return [card("Trial", null, padded(notice("bad", body.message)))];
-  /** @type {Trial | null} */
-  const trial = body.trial;
-  if (!trial) return [];
+  if (!body.trial) return [];
+  const shown = element("div.stack", cardsOf(body, redraw));
+  if (body.trial.state === "open") keepCurrent(shown, body, redraw);
+  return [shown];
+}
+
+/** @param {Element} shown @param {{ trial: Trial }} first @param {Redraw} redraw */
+async function keepCurrent(shown, first, redraw) {
+  for (let latest = first; ;) {
+    await new Promise((resolve) => setTimeout(resolve, INTERVAL_MS));
+    if (!shown.isConnected) return;
+    if (document.hidden) continue;
+    const { status, body } = await latestTrial();
+    if (!shown.isConnected) return;
+    if (status === 200 && !isStillOpen(first.trial, body.trial)) return redraw();
+    if (status === 200) latest = body;
+    const stale = status !== 200 && notice("bad", `These figures are old: ${body.message}`);
+    show(shown, cardsOf(latest, redraw), stale);
+  }
+}
+
+/** @param {Trial} shown @param {Trial | null} latest */
+const isStillOpen = (shown, latest) =>
+  latest?.deployment === shown.deployment && latest.state === "open";
+
+/** @param {{ trial: Trial, is_data_withheld?: boolean }} body @param {Redraw} redraw */
+function cardsOf(body, redraw) {
+  const { trial } = body;
   const cards = [card("Trial", badge(...STATES[trial.state]), summary(trial, redraw), runs(trial))];
   return trial.compare ? [...cards, differences(trial, body.is_data_withheld)] : cards;
 }
@@ -62,11 +90,11 @@ function summary(trial, redraw) {
 
 /** It names the trial that the page showed. @param {Trial} trial @param {string} verb @param {Redraw} redraw */
 async function end(trial, verb, redraw) {
-  const question =
+  const isAgreed =
     verb === "promote"
-      ? `Make every worker serve the code of trial ${trial.deployment}? It has had ${findings(trial)}.`
-      : `Stop trial ${trial.deployment}, and keep the current code?`;
-  if (!confirm(question)) return;
+      ? await confirmPromotion(trial, redraw)
+      : confirm(`Stop trial ${trial.deployment}, and keep the current code?`);
+  if (!isAgreed) return;
   const path = `v1/trials/${trial.deployment}/${verb}?author=dashboard`;
   const { status, body } = await call("POST", path, { expected: "trial" });
   await redraw(
@@ -74,6 +102,28 @@ async function end(trial, verb, redraw) {
       ? notice("good", `Every worker serves deployment ${body.trial.ended_by}.`)
       : notice("bad", `${body.status}: ${body.message}`),
   );
+}
+
+/**
+ * Asks with what the trial has found by now, and again if it finds its first fault while the
+ * question is open.
+ * @param {Trial} shown @param {Redraw} redraw
+ */
+async function confirmPromotion(shown, redraw) {
+  const faultsOf = (/** @type {Trial} */ it) =>
+    `${[total(it, "failures") > 0, total(it, "differences") > 0]}`;
+  for (let told; ;) {
+    const { status, body } = await latestTrial();
+    if (status !== 200 || !isStillOpen(shown, body.trial)) {
+      const why = status === 200 ? `trial ${shown.deployment} has ended` : body.message;
+      await redraw(notice("bad", `Nothing was promoted, since ${why}.`));
+      return false;
+    }
+    if (told === faultsOf(body.trial)) return true;
+    told = faultsOf(body.trial);
+    const question = `Make every worker serve the code of trial ${shown.deployment}?`;
+    if (!confirm(`${question} It has had ${findings(body.trial)}.`)) return false;
+  }
 }
 
 /** @param {Trial} trial */

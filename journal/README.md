@@ -129,6 +129,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [Names, authorities, buckets and alerts](outside-systems.md)
 - [Batching in the SDKs](sdk-batching.md)
 - [Clients that find every worker](every-address.md): why the name server says who they are
+- [A client talks to one cluster](one-cluster.md), and when it may follow to another
 - [A client for Java](java.md)
 - [A Helm chart](helm.md)
 - [Packages, schemas and limits](packages-and-schemas.md): npm, refusing bad arguments, and why zod was slow

@@ -14,9 +14,9 @@
 - **Greetings are raced, and not connections.** An address that accepts and hangs wins a race of connections. A greeting has no effects, so several may be in flight, and the request still leaves once. This deleted the dialling races of Go and Python.
 - **The race is within one URL.** Between URLs nothing has changed, nor for a URL that has an address.
 - **A client still stays with one worker.** Taking turns would move each warm key at each use. It spreads by routes, by overload, and by its number: a new address takes a random place in each client's order, so one of four draws a quarter of the clients.
-- **An SDK looks again only as it makes calls**, so it needs no timer, which a fork would lose and which would keep Node alive. After a minute's rest it forgets the addresses and waits for the lookup, as it did when its connections had idled out.
+- **An SDK looks again only as it makes calls**, so it needs no timer, which a fork would lose and which would keep Node alive. After a minute's rest it waits for the lookup, and goes back to its addresses if that fails.
 - **A lookup that fails changes nothing.** In an outage of the store no pod is ready, and so a headless service has no address.
-- **In Rust an address joins once it has answered**, from a task of its own. There a request that cannot connect is `unknown` if it has an id, so `localhost`'s unused `::1` would have turned later refusals into unknown outcomes. A name with one address is dialled by name, as before.
+- **In Rust an address joins once it has answered**, from a task of its own. There a request that cannot connect is `unknown` if it has an id, so `localhost`'s unused `::1` would have turned later refusals into unknown outcomes. A name with one address is dialled by name, until that address changes.
 
 ## Java speaks HTTP by itself
 
@@ -39,5 +39,5 @@ With one of the four then frozen and another killed, six runs of `leaseflow get`
 ## What gives way
 
 - A single client spreads only as hot keys do. With a plain increment, 4,000 runs a second all stayed at one of two workers, as they would with a list of URLs.
-- With no TLS, nothing shows whose worker is at an address. While lookups fail, a client goes on trying the addresses that it last had.
+- With no TLS, only [its cluster's id](one-cluster.md) shows whose worker is at an address. While lookups fail, a client goes on trying the addresses that it last had.
 - A name that gives another few of its addresses each time moves its clients each 10 s.

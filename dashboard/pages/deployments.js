@@ -3,7 +3,7 @@
 import { call } from "../api.js";
 import { element } from "../dom.js";
 import { badge, card, column, hint, name, notice, numeric, padded, table } from "../parts.js";
-import { trialCards } from "../trial.js";
+import { latestTrial, trialCards } from "../trial.js";
 
 export const title = "Deployments";
 export const purpose = "Rolling back deploys old code under a new number. Keys are not changed.";
@@ -44,9 +44,18 @@ function deploymentTable(page, deployments) {
   );
 }
 
+/** A rollback does not wait for a trial. */
+async function warningOfTrial() {
+  const { status, body } = await latestTrial();
+  if (status !== 200) return " That stops any trial that is open, and drops its code.";
+  if (body.trial?.state !== "open") return "";
+  return ` That stops trial ${body.trial.deployment}, which is open, and drops its code.`;
+}
+
 /** It is refused unless `current`, which the page showed as such, still is. */
 async function rollBack(page, id, current) {
-  if (!confirm(`Make every worker serve the code of deployment ${id}?`)) return;
+  const warning = await warningOfTrial();
+  if (!confirm(`Make every worker serve the code of deployment ${id}?${warning}`)) return;
   page.replaceChildren(notice("plain", `Rolling back to deployment ${id}…`));
   const send = (flags = "") =>
     call("POST", `v1/deployments/${id}/rollback?author=dashboard${flags}`, {

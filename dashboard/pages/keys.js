@@ -51,7 +51,7 @@ export function open(parameters) {
 /** Puts these in the address, so that a reload or a link shows the same. @param {Record<string, string>} members */
 function keepInAddress(members) {
   const kept = Object.fromEntries(new URLSearchParams(location.hash.replace(/^[^?]*/, "")));
-  history.replaceState(null, "", `#/keys?${new URLSearchParams({ ...kept, ...members })}`);
+  history.replaceState(history.state, "", `#/keys?${new URLSearchParams({ ...kept, ...members })}`);
 }
 
 async function list(names, prefix, start, choose) {

@@ -1,11 +1,12 @@
 // Running a workflow by hand. Every run has an id, and the same request keeps its id until the
 // user asks for a new one. So no double click, reload or retry can run it twice.
 
-import { call, currentToken, isDecided, target } from "../api.js";
+import { call, cluster, currentToken, isDecided, target, unknown } from "../api.js";
 import { element } from "../dom.js";
 import { milliseconds } from "../format.js";
 import { badge, card, empty, field, form, hint, link, notice, outcome, padded } from "../parts.js";
-import { decidedRun, forget, remember, renew, requestOf, settle, unsettledRuns } from "../runs.js";
+import { decidedRun, forget, remember, renew, settle, unsettledRuns } from "../runs.js";
+import { requestAsSpelled, requestOf } from "../runs.js";
 import { code } from "../text.js";
 import { ID_PATTERN } from "./outcomes.js";
 
@@ -24,6 +25,10 @@ export function open(parameters) {
     field("Arguments, as JSON", page.args),
     field("Id", page.id),
     field("First sent, in Unix milliseconds", page.firstSent),
+    hint(
+      `Only this browser knows the ids that it has used, and only at ${location.host}. `,
+      "To try a run again anywhere else, type its id and its time there.",
+    ),
   ];
   const request = form("stack", "Run", () => page.run(), fields);
   const answers = element("div.stack", page.unsettled, card("Answer", false, page.result));
@@ -41,6 +46,7 @@ class RunPage {
     pattern: ID_PATTERN,
     spellcheck: false,
     placeholder: "A new one for each new request",
+    oninput: () => (this.leftId = undefined),
   });
   firstSent = element("input", {
     pattern: "[0-9]{1,15}",
@@ -53,6 +59,8 @@ class RunPage {
   queries = [];
   /** A refusal leaves its id in the form, and this has that id's time. @type {Run | undefined} */
   last;
+  /** The id that the page itself has put in the form, until the user edits that. @type {string | undefined} */
+  leftId;
 
   /** @param {string | null} chosen the workflow that the address names */
   async prepare(chosen) {
@@ -88,7 +96,7 @@ class RunPage {
 
   /** @param {Run} run */
   fillIn(run) {
-    [this.last, this.args.value, this.id.value] = [run, run.args, run.id];
+    [this.last, this.args.value, this.id.value, this.leftId] = [run, run.args, run.id, run.id];
     if (this.workflow.length !== 0) this.choose(run.workflow);
   }
 
@@ -113,15 +121,20 @@ class RunPage {
     this.unsettled.replaceChildren(...unsettledRuns(currentToken()).map(describe));
   }
 
-  /** What the form asks for. With no id, it takes that of the same request. @returns {Run} */
+  /** What the form asks for. Unless the user has typed an id, a request keeps its own. @returns {Run} */
   read() {
     const [workflow, args, id] = [this.workflow.value, this.args.value, this.id.value.trim()];
-    const request = requestOf({ workflow, args });
-    const runs = [unsettledRuns(currentToken()), decidedRun(request) ?? []].flat();
-    const known = id
-      ? runs.concat(this.last ?? []).find((run) => run.id === id)
-      : runs.find((run) => run.request === request);
-    const run = known ?? (id ? { id, isTyped: true } : newRun());
+    const requests = [requestOf, requestAsSpelled].map((of) => of({ workflow, args }));
+    const runs = [
+      ...unsettledRuns(currentToken()),
+      ...requests.flatMap((it) => decidedRun(it) ?? []),
+    ];
+    const same = runs.filter((run) => requests.includes(run.request));
+    const byId = (run) => run.id === id;
+    const own = same.find(byId) ?? (!id || id === this.leftId ? same[0] : undefined);
+    const request = own?.request ?? requests[0];
+    const run =
+      own ?? runs.concat(this.last ?? []).find(byId) ?? (id ? { id, isTyped: true } : newRun());
     // A typed id may be old, and with a new time an id window would take it for a new request.
     const firstSentMs = run.firstSentMs ?? (Number(this.firstSent.value) || undefined);
     return { ...run, firstSentMs, request, workflow, args };
@@ -130,6 +143,8 @@ class RunPage {
   async run() {
     const run = this.read();
     const earlier = unsettledRuns(currentToken()).find(({ id }) => id === run.id);
+    const hasEnded = decidedRun(run.request)?.id === run.id;
+    [run.cluster, run.sentMs] = [earlier?.cluster ?? cluster, earlier?.sentMs ?? Date.now()];
     if (earlier && earlier.request !== run.request) {
       this.listUnsettled();
       const why = "that is the id of another request, which may have committed";
@@ -140,10 +155,15 @@ class RunPage {
     } catch (error) {
       return this.holdBack(`the browser cannot keep its id: ${error.message}`);
     }
+    if (this.id.value.trim() !== run.id) this.leftId = run.id;
     [this.last, this.id.value] = [run, run.id];
     this.result.replaceChildren(empty("Running…"));
     const started = performance.now();
-    const answer = await send(run);
+    const answer = await send(run, () => {
+      if (earlier) return "The run was not tried again, and may have committed before";
+      forget(run);
+      return hasEnded ? "The run was not replayed" : "The run was refused, and had no effects";
+    });
     // Whoever has left the page has not seen this answer.
     if (!this.result.isConnected) return;
     if (isDecided(answer)) settle(run);
@@ -151,7 +171,19 @@ class RunPage {
     if (!earlier && answer.body.status === "refused") forget(run);
     if (isDecided(answer) && !run.isTyped && this.id.value === run.id) this.id.value = "";
     this.listUnsettled();
-    this.show(run, answer, `${milliseconds(performance.now() - started)} ms`);
+    const took = `${milliseconds(performance.now() - started)} ms`;
+    const { status, code, message } = answer.body;
+    // A refusal speaks for its own try alone, unless the id is another request's.
+    const isOfThisTry = status === "refused" && code !== "id_reused";
+    if (isOfThisTry && earlier) {
+      const doubt = unknown(
+        `only this try was refused, and not the earlier one: ${code}: ${message}`,
+      );
+      return this.show(run, { ...doubt, body: { ...doubt.body, code } }, took);
+    }
+    this.show(run, answer, took);
+    const past = "This request has run before, under that id. Only its replay was refused.";
+    if (isOfThisTry && hasEnded) this.result.prepend(padded(notice("warn", past)));
   }
 
   /** @param {string} why */
@@ -163,6 +195,8 @@ class RunPage {
   show(run, answer, took) {
     const useNewId = () => {
       renew(run);
+      forget(run);
+      this.listUnsettled();
       [this.id.value, this.firstSent.value] = ["", ""];
       again.replaceChildren(hint("The next run is a new one."));
     };
@@ -173,8 +207,16 @@ class RunPage {
     );
     const isReplayed = answer.headers.has("idempotent-replayed");
     const isUsedUp = isDecided(answer) || answer.body.code === "id_expired";
+    const time = run.firstSentMs ? [", first sent at ", code(String(run.firstSentMs))] : [];
+    const along = [
+      "Another worker's dashboard would run it again, unless you type its id there: ",
+      code(run.id),
+      time,
+      ".",
+    ];
     this.result.replaceChildren(
       outcome(answer, isReplayed && badge("blue", "replayed")),
+      answer.body.status === "unknown" ? padded(notice("warn", along)) : "",
       isDecided(answer) && !isReplayed && this.queries.includes(run.workflow)
         ? padded(hint(`${took}. A query stores nothing.`))
         : padded(hint(`${took}, under the id `, outcomeLink(run)), isUsedUp && again),
@@ -185,14 +227,15 @@ class RunPage {
 /** @param {Run} run */
 const outcomeLink = ({ id }) => link("outcomes", { id }, code(id));
 
-/** @param {Run} run */
-function send({ workflow, args, id, firstSentMs }) {
+/** @param {Run} run @param {() => string} onParting */
+function send({ workflow, args, id, firstSentMs, cluster }, onParting) {
   const headers = {
     "content-type": "application/json",
     "idempotency-key": id,
     ...(firstSentMs && { "leaseflow-first-sent": firstSentMs }),
+    ...(cluster && { "leaseflow-cluster": cluster }),
   };
-  return call("POST", target("workflows", workflow), { body: args, headers });
+  return call("POST", target("workflows", workflow), { body: args, headers, onParting });
 }
 
 /** `crypto.randomUUID` is missing from pages that are served over plain HTTP. */

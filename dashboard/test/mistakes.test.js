@@ -4,7 +4,7 @@
 import assert from "node:assert/strict";
 import { writeFile } from "node:fs/promises";
 import { join } from "node:path";
-import { PATIENCE_MS, WORKFLOWS } from "../../sdk/typescript/test/cluster.js";
+import { PATIENCE_MS, WORKFLOWS, eventually } from "../../sdk/typescript/test/cluster.js";
 import { cluster, go, home, pageTest, press, run, see, seeRow } from "./page.js";
 
 const RUNS = "**/v1/workflows/*";
@@ -139,6 +139,69 @@ pageTest("another request does not take the id of an unknown outcome", PAY, asyn
   assert.deepEqual(await Promise.all(["first", "second", "third"].map(balance)), [1, 1, 1]);
 });
 
+pageTest(
+  "a request keeps its id, whichever id the page has left in the form",
+  PAY,
+  async (page) => {
+    const pay = async (args, answer) => {
+      await page.getByLabel("Arguments").fill(args);
+      await press(page, "Run");
+      await see(page, "Answer", answer);
+    };
+    await seeWorkflows(page);
+    await pay('{"keys": ["typo"], "cents": 100}', "Use a new id");
+    await pay('{"keys": ["typo"],}', "bad_request");
+    await pay('{"keys": ["typo"], "cents": 100}', "replayed");
+    await page.route(RUNS, loseAnswer, { times: 1 });
+    await pay(
+      '{"keys": ["forgotten"]}',
+      /It may have committed.*type its id there: \w+, first sent at/s,
+    );
+    page.once("dialog", (question) => question.accept());
+    await press(page, "Forget");
+    await pay('{"cents": 1e2, "keys": ["typ\\u006f"]}', "replayed");
+    assert.equal(await balance("typo"), 1);
+  },
+);
+
+pageTest(
+  "a run in doubt is not disowned by a refusal, nor sent to another cluster",
+  PAY,
+  async (page) => {
+    await fillIn(page, "doubted");
+    await page.route(RUNS, loseAnswer, { times: 1 });
+    await press(page, "Run");
+    await see(page, "Answer", "It may have committed");
+    await page.evaluate(() => {
+      const item = Object.keys(localStorage).find((it) => it.startsWith("leaseflow-run:"));
+      localStorage[item] = localStorage[item].replace(/"cluster":"/, "$&another");
+    });
+    await press(page, "Run");
+    await see(page, "Answer", /It may have committed.*the call is for another/s);
+  },
+);
+
+pageTest(
+  "no run is sent through a gateway that removes both copies of a name",
+  PAY,
+  async (page) => {
+    await fillIn(page, "stripped");
+    await page.route("**/v1/**", async (route) => {
+      const { method, url } = { method: route.request().method(), url: route.request().url() };
+      const response = await page.request.fetch(url, {
+        method,
+        data: route.request().postData() ?? undefined,
+      });
+      await route.fulfill({ response });
+    });
+    await page.getByText("a proxy removes both").waitFor();
+    await press(page, "Run");
+    await see(page, "Answer", /refused.*a proxy removes both/s);
+    await page.unrouteAll({ behavior: "ignoreErrors" });
+    assert.equal(await balance("stripped"), undefined);
+  },
+);
+
 pageTest("an answer that comes once the page is left settles nothing", PAY, async (page) => {
   await fillIn(page, "unseen");
   let hold;
@@ -245,6 +308,30 @@ pageTest("a rollback names the workflows that it would remove, and asks", "", as
   await rollBack();
   await page.getByText("Every worker serves the code").waitFor();
   assert.ok(!(await get("status")).workflows.includes("giveBack"));
+});
+
+pageTest("a question about a trial has what is true as it is asked", "", async (page) => {
+  const tried = join(cluster.dir, "tried.ts");
+  const source = `import { abort, workflow } from "leaseflow"; export * from ${JSON.stringify(WORKFLOWS)};
+    export const decline = workflow({ run: () => abort("otherwise") });`;
+  await writeFile(tried, source);
+  await cluster.operate("deploy", tried, "--trial=100", "--compare");
+  await go(page, "Deployments");
+  await see(page, "Trial", "0 differences");
+  const ask = async (button) => {
+    const asked = page
+      .waitForEvent("dialog")
+      .then(async (it) => (await it.dismiss(), it.message()));
+    await page.getByRole("button", { name: button }).first().click();
+    return asked;
+  };
+  await run(home, "decline", { key: "declined" });
+  await eventually(async () => /differed/.test(await cluster.operate("trial", "status")));
+  assert.match(await ask("Promote"), /0 failures and 1 difference/);
+  assert.match(await ask("Roll back"), /That stops trial \d+/);
+  await see(page, "Trial", "1 difference");
+  await cluster.operate("trial", "stop");
+  await page.getByRole("button", { name: "Promote" }).waitFor({ state: "detached" });
 });
 
 pageTest("a deploy is no alarm, unless a worker stays behind", "keys", async (page) => {

@@ -157,3 +157,42 @@ for (const [how, part] of Object.entries({ ...PARTINGS, "left in a closed tab": 
     assert.equal((await secured.operate("get", key)).trim(), "1");
   });
 }
+
+test("Back shows nothing of the addresses that an earlier token has seen", async (t) => {
+  const [[, reader], [, monitor]] = [await createToken("read"), await createToken("monitor")];
+  await secured.operate("run", "put", JSON.stringify({ key: SECRET, value: 1 }));
+  const page = await openAs(t, reader, `keys?key=${SECRET}`);
+  await see(page, "Value", SECRET);
+  await go(page, "Nodes");
+  await press(page, "Forget token");
+  await enter(page, monitor);
+  await page.goBack();
+  await see(page, "Names", "scope");
+  assert.ok(!(await shown(page)).includes(SECRET));
+});
+
+test("a token that may not monitor is watched too, and its page cleared when it ends", async (t) => {
+  const [name, token] = await createToken("read:hush");
+  await secured.operate("run", "put", JSON.stringify({ key: SECRET, value: `of ${SECRET}` }));
+  const page = await openAs(t, token, `keys?key=${SECRET}`);
+  await see(page, "Value", `of ${SECRET}`);
+  await page.getByText("lacks the monitor scope").waitFor();
+  await secured.operate("tokens", "revoke", name);
+  await page.getByRole("dialog").waitFor();
+  assert.ok(!(await shown(page)).includes(SECRET));
+});
+
+test("a run whose only try is refused for its token is not left in doubt", async (t) => {
+  const [[name, first], [, second]] = [await createToken("run"), await createToken("run")];
+  const page = await openAs(t, first, "run");
+  await page.getByRole("textbox", { name: "Workflow" }).fill("increment");
+  await page.getByText("lacks the monitor scope").waitFor();
+  // Otherwise the page would hear of the token's end first.
+  await new Promise((resolve) => page.route("**/v1/", (route) => resolve(route.abort())));
+  await secured.operate("tokens", "revoke", name);
+  await press(page, "Run");
+  await page.getByText("The run was refused, and had no effects").waitFor();
+  await enter(page, second);
+  await page.getByRole("textbox", { name: "Workflow" }).waitFor();
+  assert.equal(await page.getByText("may have committed").count(), 0);
+});

@@ -443,6 +443,12 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [A proxy that retried a 503 paid twice](r3-15-retrying-proxy-pays-twice.md)
 - [A rollback dropped newer workflows in silence](r3-15-rollback-drops-workflows.md)
 - [The dashboard paid twice, and showed one token's data to the next](r3-15-dashboard-pays-twice.md)
+- [The dashboard paid twice, and asked with old figures](r5-1-dashboard-pays-twice-and-misleads.md)
+- [An SDK called a committed payment refused](r5-1-committed-payment-is-refused.md)
+- [One name for two clusters paid at both](r5-1-one-name-pays-at-two-clusters.md)
+- [A proxy that removed both copies of a name could change it](r5-1-stripping-proxy-goes-unnoticed.md). **Open in part.**
+- [A deploy said that it had failed, and its code was live](r5-1-live-deploy-is-reported-as-failed.md). **Open in part.**
+- [Clients lost track of their name's addresses](r5-17-clients-lose-track-of-a-name.md)
 - [The store's commands lost more than their operator was told](r3-10-commands-lose-more-than-they-say.md).
 - [A group started empty once every placement map was lost](r3-lost-map-starts-a-group-empty.md)
 - [A split amid a fork mixes the two histories](r3-split-amid-a-fork.md)

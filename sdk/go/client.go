@@ -55,6 +55,7 @@ type Client struct {
 	preferred atomic.Int64
 	budget    retryBudget
 	routes    routes
+	home      clusterID
 	timeout   time.Duration
 	life      context.Context
 	end       context.CancelFunc

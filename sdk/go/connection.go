@@ -27,6 +27,8 @@ type connection struct {
 	once   sync.Once
 	// token is the one that opened it, which it keeps.
 	token string
+	// cluster is its worker's.
+	cluster string
 
 	mutex      sync.Mutex
 	nextNumber uint64

@@ -125,7 +125,7 @@ type stream struct {
 	isEndMarked bool
 }
 
-func (w *worker) openFeed(ctx context.Context, query string, timeout time.Duration) (a answer) {
+func (w *worker) openFeed(ctx context.Context, r *request, timeout time.Duration) (a answer) {
 	ctx, hangUp := context.WithCancel(ctx)
 	timer := time.AfterFunc(timeout, hangUp)
 	defer timer.Stop()
@@ -134,7 +134,7 @@ func (w *worker) openFeed(ctx context.Context, query string, timeout time.Durati
 		"Leaseflow-Timeout-Ms":   {strconv.FormatUint(toldMs(timeout), 10)},
 		"Leaseflow-Heartbeat-Ms": {strconv.FormatInt(heartbeat.Milliseconds(), 10)},
 	}
-	response, err := w.roundTrip(ctx, "GET", "/v1/changes?"+query, header, nil)
+	response, err := w.roundTrip(ctx, "GET", "/v1/changes?"+r.subject, r.cluster, header, nil)
 	if err == nil && response.StatusCode == http.StatusOK && strings.HasPrefix(response.Header.Get("Content-Type"), "application/jsonl") {
 		return answer{stream: &stream{response.Body, hangUp, strings.Contains(response.Header.Get("Content-Type"), marked)}}
 	}

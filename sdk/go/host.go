@@ -11,7 +11,6 @@ import (
 	"net"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -23,15 +22,16 @@ const (
 )
 
 type host struct {
-	named       *worker
-	lookUp      func(context.Context, string) ([]string, error)
-	hasAnswered atomic.Bool
+	named  *worker
+	lookUp func(context.Context, string) ([]string, error)
 
 	mutex sync.Mutex
 	// workers has the preferred one first. It is replaced, and never changed.
 	workers    []*worker
 	lookup     *inquiry
 	lookedUpAt time.Time
+	// ips is what the last lookup that succeeded gave.
+	ips []string
 }
 
 // inquiry is a greeting or a lookup, which calls share.
@@ -46,6 +46,15 @@ func newHost(named *worker) *host {
 		h.workers = []*worker{named}
 	}
 	return h
+}
+
+// hasAnswered reports whether any of its addresses ever has.
+func (h *host) hasAnswered() bool { return h.named.hasURLAnswered.Load() }
+
+func (h *host) all() []*worker {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.workers
 }
 
 // pick gives the worker that is shift after the preferred one, if it has answered.
@@ -133,7 +142,6 @@ func (h *host) survey(shift int, asked map[*worker]answer) (reached, next *worke
 			next = w
 		}
 		if w.hasAnswered.Load() && (wasAsked || w == next) {
-			h.hasAnswered.Store(true)
 			if !h.workers[0].hasAnswered.Load() {
 				h.turn(index)
 			}
@@ -205,7 +213,7 @@ func (h *host) lookUpAfter(interval time.Duration) {
 		return
 	}
 	if age := time.Since(h.lookedUpAt); age > idleTimeout {
-		// After so long a rest, they may be another cluster's.
+		// After so long a rest the name may have moved, so calls wait to hear.
 		h.adopt(nil)
 	} else if age < interval && len(h.workers) > 0 {
 		return
@@ -220,8 +228,9 @@ func (h *host) lookUpAfter(interval time.Duration) {
 		if h.lookup, h.lookedUpAt = nil, time.Now(); err != nil {
 			lookup.failure = h.named.silence(err, false)
 		} else {
-			h.adopt(ips)
+			h.ips = ips
 		}
+		h.adopt(h.ips)
 	}()
 }
 

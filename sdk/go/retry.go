@@ -93,6 +93,8 @@ type request struct {
 	seen string
 	// isNewID says that the id was made up for this call, and no copy has been sent.
 	isNewID bool
+	// cluster is the only one that may take it, if that is known. A call in doubt stays with it.
+	cluster string
 }
 
 // answer is the body of an HTTP answer, or what that would have been.
@@ -180,7 +182,11 @@ func (c *Client) settle(ctx context.Context, r *request) (answer, error) {
 				w, a = h.reach(ctx, shift, deadline)
 			}
 			if w != nil {
+				if !isInDoubt || r.cluster == "" {
+					r.cluster = c.clusterAt(w)
+				}
 				a = w.attempt(ctx, r, patience, deadline)
+				r.cluster = or(r.cluster, w.sighting.cluster.get())
 			}
 			r.isNewID = false
 		}
@@ -236,7 +242,7 @@ func (c *Client) settle(ctx context.Context, r *request) (answer, error) {
 			return fail(a.Code, a.Message, cause)
 		}
 		// A worker that has not been tried is no reason to wait.
-		if !hasTriedAll && !h.hasAnswered.Load() {
+		if !hasTriedAll && !h.hasAnswered() {
 			continue
 		}
 		sleep(ctx, jittered)
@@ -253,7 +259,7 @@ func (c *Client) settle(ctx context.Context, r *request) (answer, error) {
 // hasAnswered reports whether the cluster is known to be there, and so is worth waiting for.
 func (c *Client) hasAnswered() bool {
 	for _, h := range c.hosts {
-		if h.hasAnswered.Load() {
+		if h.hasAnswered() {
 			return true
 		}
 	}

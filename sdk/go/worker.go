@@ -42,6 +42,9 @@ const (
 
 var errNotAWorker = errors.New("it is not a Leaseflow worker")
 
+var errStripped = errors.New("a proxy there removes both Leaseflow-Target and Accept, " +
+	"so a changed name would go unnoticed; have it pass one")
+
 // plainName is one in which no proxy finds anything to tidy.
 var plainName = regexp.MustCompile(`^[a-z0-9_-]+([.:][a-z0-9_-]+)*$`)
 
@@ -53,6 +56,7 @@ type settings struct {
 	isBatching       bool
 	newTransport     func(ip string) *http.Transport
 	life             context.Context
+	hasURLAnswered   *atomic.Bool
 }
 
 type worker struct {
@@ -61,8 +65,10 @@ type worker struct {
 	ip, ipURL, place string
 	transport        *http.Transport
 	// failedAt is when it last failed a request. Routes from before then are void.
-	failedAt    atomic.Pointer[time.Time]
+	failedAt atomic.Pointer[time.Time]
+	// hasAnswered says that it may be sent calls. Otherwise it is greeted first.
 	hasAnswered atomic.Bool
+	sighting    sighting
 	connection  atomic.Pointer[connection]
 
 	mutex    sync.Mutex
@@ -85,7 +91,7 @@ func newWorker(life context.Context, address string, newTransport func(string) *
 		// Only a secured worker takes a token, so one sent in the clear could only be stolen.
 		config.Token, file = "", nil
 	}
-	shared := settings{root, nameToLookUp(parsed), config.Token, parsed, file, !config.DisableBatching, newTransport, life}
+	shared := settings{root, nameToLookUp(parsed), config.Token, parsed, file, !config.DisableBatching, newTransport, life, new(atomic.Bool)}
 	w := &worker{settings: shared, place: root}
 	if _, err := netip.ParseAddr(w.name); err == nil {
 		w.ip, w.ipURL, w.transport = w.name, root, newTransport(w.name)
@@ -98,6 +104,11 @@ func (s settings) at(ip string) *worker {
 	authority := strings.TrimSuffix(net.JoinHostPort(ip, s.parsed.Port()), ":")
 	ipURL := strings.Replace(s.url, "://"+s.parsed.Host, "://"+authority, 1)
 	return &worker{settings: s, ip: ip, ipURL: ipURL, place: s.url + " (" + ip + ")", transport: s.newTransport(ip)}
+}
+
+func (w *worker) noteAnswer() {
+	w.hasURLAnswered.Store(true)
+	w.hasAnswered.Store(true)
 }
 
 func (w *worker) forgetRoutes() {
@@ -133,7 +144,7 @@ func (w *worker) currentToken() string {
 func (w *worker) attemptGreeted(ctx context.Context, r *request, patience time.Duration, deadline time.Time) answer {
 	timeout := lesser(patience, time.Until(deadline))
 	if r.verb == verbChanges {
-		return w.openFeed(ctx, r.subject, timeout)
+		return w.openFeed(ctx, r, timeout)
 	} else if !fitsFrame(r) {
 		return w.exchange(ctx, r, timeout, time.Until(deadline))
 	}
@@ -145,7 +156,7 @@ func (w *worker) attemptGreeted(ctx context.Context, r *request, patience time.D
 		open, _ = w.connect()
 		timeout -= time.Since(start)
 	}
-	if open == nil || ctx.Err() != nil {
+	if open == nil || ctx.Err() != nil || differ(r.cluster, open.cluster) {
 		return w.exchange(ctx, r, timeout, timeout)
 	}
 	a, err := open.call(ctx, r, timeout)
@@ -170,11 +181,14 @@ func (w *worker) greet() *inquiry {
 		defer close(g.done)
 		a, _, err := w.send(w.life, &request{verb: verbGreet}, patience, patience)
 		if err == nil && a.Status == "refused" {
-			w.hasAnswered.Store(true)
+			w.sighting.renew()
+			w.noteAnswer()
 		} else if err == nil {
 			err = errNotAWorker
 		}
 		if err != nil {
+			w.hasAnswered.Store(false)
+			w.sighting.miss()
 			g.failure = w.silence(err, false)
 		}
 		w.mutex.Lock()
@@ -207,7 +221,7 @@ func (w *worker) connect() (open *connection, upgrading <-chan struct{}) {
 			w.retryAt = time.Now().Add(upgradePause)
 			if c != nil {
 				w.retryAt = time.Time{}
-				w.hasAnswered.Store(true)
+				w.noteAnswer()
 			}
 			w.connection.Store(c)
 			close(w.upgrading)
@@ -233,7 +247,7 @@ func (w *worker) upgrade() *connection {
 	ctx, cancel := context.WithTimeout(w.life, greetingTimeout)
 	defer cancel()
 	header := http.Header{"Connection": {"upgrade"}, "Upgrade": {upgrade}}
-	response, err := w.roundTrip(ctx, "GET", "/v1/batch", header, nil)
+	response, err := w.roundTrip(ctx, "GET", "/v1/batch", "", header, nil)
 	if err != nil {
 		return nil
 	}
@@ -243,7 +257,7 @@ func (w *worker) upgrade() *connection {
 		return nil
 	}
 	c := newConnection(w.life, stream)
-	c.token = token
+	c.token, c.cluster = token, response.Header.Get("Leaseflow-Cluster")
 	return c
 }
 
@@ -276,7 +290,7 @@ func (w *worker) send(ctx context.Context, r *request, timeout, longest time.Dur
 		return answer{Status: "refused", Code: "too_large", Message: "a key or a name is far over its limit"}, false, nil
 	}
 	header.Set("Leaseflow-Timeout-Ms", strconv.FormatUint(toldMs(timeout), 10))
-	response, err := w.roundTrip(httptrace.WithClientTrace(ctx, trace), method, path, header, r.body)
+	response, err := w.roundTrip(httptrace.WithClientTrace(ctx, trace), method, path, r.cluster, header, r.body)
 	if err != nil {
 		return a, hasConnected.Load(), err
 	}
@@ -312,7 +326,13 @@ func (r *renewing) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-func (w *worker) roundTrip(ctx context.Context, method, path string, header http.Header, body []byte) (*http.Response, error) {
+// roundTrip sends a request that only cluster will take, unless that is empty.
+func (w *worker) roundTrip(ctx context.Context, method, path, cluster string, header http.Header, body []byte) (*http.Response, error) {
+	if theirs := w.sighting.cluster.get(); differ(cluster, theirs) {
+		// That may have changed.
+		w.greet()
+		return nil, fmt.Errorf("it is of cluster %s, and this call is for %s", theirs, cluster)
+	}
 	sending, err := http.NewRequestWithContext(ctx, method, w.url+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
@@ -325,10 +345,24 @@ func (w *worker) roundTrip(ctx context.Context, method, path string, header http
 	if len(path) <= repeatedPathBytesMax {
 		header.Set("Accept", or(header.Get("Accept"), "*/*")+`; target="`+path+`"`)
 	}
+	if cluster != "" {
+		header.Set("Leaseflow-Cluster", cluster)
+		header.Set("Accept", or(header.Get("Accept"), "*/*")+`; cluster="`+cluster+`"`)
+	}
 	if token := w.currentToken(); token != "" {
 		header.Set("Authorization", "Bearer "+token)
 	}
-	return w.transport.RoundTrip(sending)
+	response, err := w.transport.RoundTrip(sending)
+	if err != nil {
+		return nil, err
+	} else if response.Header.Get("Leaseflow-Target") == "missing" {
+		response.Body.Close()
+		w.hasAnswered.Store(false)
+		return nil, errStripped
+	} else if theirs := response.Header.Get("Leaseflow-Cluster"); theirs != "" {
+		w.sighting.hear(theirs, response.Header.Get("Leaseflow-Closed") != "")
+	}
+	return response, nil
 }
 
 func (w *worker) silence(err error, mayHaveArrived bool) answer {

@@ -30,6 +30,11 @@ impl Remote {
     }
 
     pub(crate) async fn connect(&self) -> Result<Client> {
+        self.connect_to_follow().await.inspect(Client::keep_to_its_cluster)
+    }
+
+    /// For a reader that runs for long, and follows its URLs to a cluster that replaces this one.
+    pub(crate) async fn connect_to_follow(&self) -> Result<Client> {
         let client = Client::connect_within(&self.urls, &self.credentials, self.timeout()).await?;
         client.check_is_of_one_cluster().await?;
         Ok(client)

@@ -46,8 +46,7 @@ impl Client {
     /// A client for signing in. It shows no credential, and so does not connect until it is used.
     pub fn for_signing_in(urls: &[String], credentials: &Credentials) -> Result<Self, Error> {
         let anybody = Credentials { token: None, token_file: None, ..credentials.clone() };
-        let hosts = urls.iter().map(|url| Host::new(url, &anybody, &ask_the_system()));
-        Ok(Self::over(hosts.collect::<Result<_, _>>()?, 0))
+        Ok(Self::over(Host::all(urls, &anybody, &ask_the_system())?, 0))
     }
 
     /// Begins to sign a person in, at the issuer with this name or at the first that can.

@@ -4,6 +4,9 @@
 //! not tried again, since a repeat could undo somebody else's newer one. So could a request
 //! that a network delivers late. Hence a deploy or an id window says what it replaces, and only a
 //! client that is still there to hear of a newer one can send it again.
+//!
+//! A change whose token ends while it waits is sent again with the token file's new token, if a
+//! second copy can do no harm. Once any copy is in doubt, no refusal of another is reported as one.
 
 use std::fmt::Display;
 use std::sync::atomic::AtomicBool;
@@ -12,11 +15,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use leaseflow_net::lines::JSON_LINES;
-use leaseflow_protocol::admin::{
-    HEARTBEAT_HEADER, REPLACES_HEADER, SEEN_REVISION_HEADER, SNAPSHOT_HEADER,
-};
+use leaseflow_protocol::admin::{HEARTBEAT_HEADER, SEEN_REVISION_HEADER, SNAPSHOT_HEADER};
 use leaseflow_protocol::limits::{EVENTS_PER_CALL_MAX, LISTING_KEYS_MAX};
-use leaseflow_protocol::membership::{DeploymentId, View};
+use leaseflow_protocol::membership::View;
 use leaseflow_protocol::overview::Overview;
 use leaseflow_protocol::upgrade::Upgrade;
 use leaseflow_protocol::{Tag, item_texts, member_text};
@@ -31,91 +32,13 @@ use crate::body::{self, Download};
 use crate::client::is_passing;
 use crate::endpoint::{Endpoint, Failure};
 use crate::{
-    Client, Code, DeployOptions, Deployed, Deployments, Error, IdWindow, KeyPage, KeyQuery, Lease,
-    Problem, Status, Value, unix_ms,
+    Client, Code, Error, IdWindow, KeyPage, KeyQuery, Lease, Problem, Status, Value, unix_ms,
 };
 
 const HEARTBEATS_PER_TIMEOUT: u32 = 4;
 const JOIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Client {
-    /// Deploys an encoded bundle, and returns once every live worker serves it.
-    /// It is refused if it lacks a workflow that is served now, unless `options` allow that.
-    pub async fn deploy(
-        &self,
-        bundle: Vec<u8>,
-        options: &DeployOptions,
-    ) -> Result<Deployed, Error> {
-        let path = format!("/v1/deployments?{}", query_of(options));
-        self.replace_deployment(&path, bundle.into()).await
-    }
-
-    /// The same, but it is refused unless `current` still is.
-    pub async fn deploy_over(
-        &self,
-        current: DeploymentId,
-        bundle: Vec<u8>,
-        options: &DeployOptions,
-    ) -> Result<Deployed, Error> {
-        let path = format!("/v1/deployments?{}", query_of(options));
-        self.replace_only(current, &path, bundle.into()).await
-    }
-
-    /// The latest deployments.
-    pub async fn deployments(&self) -> Result<Deployments, Error> {
-        self.call(Method::GET, "/v1/deployments", "").await
-    }
-
-    /// Deploys the code of an earlier deployment again, under a new number.
-    /// As a deploy is, it is refused if it lacks a workflow that is served now.
-    pub async fn roll_back(&self, number: u64, options: &DeployOptions) -> Result<Deployed, Error> {
-        let path = format!("/v1/deployments/{number}/rollback?{}", query_of(options));
-        self.replace_deployment(&path, Bytes::new()).await
-    }
-
-    /// The same, but it is refused unless `current` still is.
-    pub async fn roll_back_over(
-        &self,
-        current: DeploymentId,
-        number: u64,
-        options: &DeployOptions,
-    ) -> Result<Deployed, Error> {
-        let path = format!("/v1/deployments/{number}/rollback?{}", query_of(options));
-        self.replace_only(current, &path, Bytes::new()).await
-    }
-
-    async fn replace_only(
-        &self,
-        current: DeploymentId,
-        path: &str,
-        body: Bytes,
-    ) -> Result<Deployed, Error> {
-        let condition = Some((REPLACES_HEADER, current.0));
-        self.json(self.request_if(condition, Method::POST, path, body).await?).await
-    }
-
-    async fn replace_deployment(&self, path: &str, body: Bytes) -> Result<Deployed, Error> {
-        let current = async || {
-            let Deployments { deployments, .. } = self.deployments().await?;
-            Ok::<_, Error>(deployments.first().map_or(0, |deployment| deployment.id.0))
-        };
-        let (deadline, mut replaces) = (Instant::now() + self.timeout, current().await?);
-        loop {
-            let condition = Some((REPLACES_HEADER, replaces));
-            match self.request_if(condition, Method::POST, path, body.clone()).await {
-                Err(refusal @ Error::Refused(Problem { code: Code::BadRequest, .. })) => {
-                    match current().await {
-                        Ok(newer) if newer != replaces && Instant::now() < deadline => {
-                            replaces = newer
-                        }
-                        _ => return Err(refusal),
-                    }
-                }
-                answer => return self.json(answer?).await,
-            }
-        }
-    }
-
     /// A page of the keys that begin with `prefix`, in order. `start` is empty for
     /// the first page, and then the `next` of the page before.
     pub async fn keys(&self, prefix: &str, start: &str) -> Result<KeyPage, Error> {
@@ -405,20 +328,41 @@ impl Client {
     ) -> Result<Response, Error> {
         let (body, may_repeat, deadline) =
             (body.into(), may_be_repeated(&method, path), Instant::now() + self.timeout);
-        let pool = self.pool();
-        let ask = |endpoint| {
+        let (pool, is_in_doubt) = (self.pool(), AtomicBool::new(false));
+        let has_effects = has_effects(&method, path);
+        let may_resume = has_effects && (condition.is_some() || may_be_resumed(&method, path));
+        let ask_once = |endpoint| {
             let mut request = Endpoint::request(endpoint, method.clone(), path).body(body.clone());
             if let Some((header, seen)) = condition {
                 request = request.header(header, seen);
             }
             self.attempt(endpoint, request, deadline)
         };
+        let (ask_once, doubt) = (&ask_once, &is_in_doubt);
+        let ask = |endpoint| async move {
+            loop {
+                let token = Endpoint::token(endpoint);
+                let answer = ask_once(endpoint).await;
+                let Err(Error::Unknown(Problem { code, .. })) = &answer else { return answer };
+                doubt.store(true, Relaxed);
+                let has_ended = may_resume && *code == Code::Unauthenticated;
+                if !(has_ended
+                    && Instant::now() < deadline
+                    && endpoint.is_replaced(token.as_ref()).await)
+                {
+                    return answer;
+                }
+            }
+        };
         let may_go_on = |error: &Error| match error {
             Error::Refused(problem) => is_passing(problem.code),
             Error::Unknown(_) => may_repeat,
             error => matches!(error, Error::Address(_)),
         };
-        self.at_any_worker(&pool, deadline, may_repeat, ask, may_go_on).await
+        let answer = self.at_any_worker(&pool, deadline, may_repeat, ask, may_go_on).await;
+        answer.map_err(|error| {
+            if has_effects && is_in_doubt.load(Relaxed) { in_doubt(error) } else { error }
+        })
     }
 
     async fn attempt(
@@ -442,9 +386,9 @@ impl Client {
             let message = endpoint.explain(&error);
             if error.is_connect() { Error::Address(message) } else { unknown(message) }
         })?;
-        let status = response.status();
+        let (status, way) = (response.status(), endpoint.check_way(&response));
         if status.is_success() {
-            return Ok(response);
+            return way.map(|()| response).map_err(Error::Unknown);
         }
         Err(match endpoint.failure(status, &body::whole(response, self.timeout).await?) {
             Failure::Refused(problem) => Error::Refused(problem),
@@ -460,6 +404,32 @@ fn may_be_repeated(method: &Method, target: &str) -> bool {
     method.is_safe()
         || call.starts_with("dry-runs")
         || call.starts_with("topics/") && (call.ends_with("/ack") || call.ends_with("/peek"))
+}
+
+fn has_effects(method: &Method, target: &str) -> bool {
+    let path = target.split_once('?').map_or(target, |(path, _)| path);
+    let is_acknowledgement = path.ends_with("/ack") && !path.contains("/dry-runs/");
+    is_acknowledgement || !may_be_repeated(method, target) && !path.starts_with("/v1/sign-in")
+}
+
+/// Whether a second copy only finishes what the first has begun. One that makes a token or a rule
+/// would make another, and one that revokes a name might take the new token too.
+fn may_be_resumed(method: &Method, target: &str) -> bool {
+    let calls = ["/v1/trials/", "/v1/upgrade/finalize", "/v1/standby/promote"];
+    let is_of_tokens = ["/v1/tokens", "/v1/by-name/tokens"].iter().any(|it| target.starts_with(it));
+    method.is_idempotent() && !is_of_tokens || calls.iter().any(|it| target.starts_with(it))
+}
+
+/// What a change's failure is, once a copy of it may have arrived.
+fn in_doubt(error: Error) -> Error {
+    let code = match &error {
+        Error::Refused(problem) | Error::Unknown(problem) => problem.code,
+        Error::Address(_) | Error::IdReused { .. } => Code::Unavailable,
+    };
+    let again = if matches!(error, Error::Unknown(_)) { "" } else { "a second try has failed: " };
+    let message =
+        format!("it is not known whether this took effect, so check that first: {again}{error}");
+    Error::Unknown(Problem::new(code, message))
 }
 
 /// The path and query of a call about `name`, which is in the path only if no proxy would tidy it.

@@ -8,18 +8,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
-use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
 
 use crate::endpoint::{CONNECT_TIMEOUT, Endpoint};
 use crate::hosts::{Host, LookUp, Workers, ask_the_system};
-use crate::pace::Pace;
+use crate::pace::{Crossing, Pace};
 use crate::table::TIMEOUT_MAX;
 use crate::{
-    Answer, Code, Connection, Credentials, Error, Id, Operation, Outcome, Pool, Problem,
-    RetryBudget, Value, unix_ms,
+    Answer, Code, Credentials, Error, Id, Operation, Outcome, Pool, Problem, RetryBudget, Value,
+    unix_ms,
 };
 
 /// How long the first worker gets. It doubles, so that slow work still finishes.
@@ -42,7 +41,8 @@ pub fn new_id() -> Id {
 
 /// A client that makes ids, and retries under them on other workers. Cheap to clone.
 ///
-/// Each address of a URL's host is a worker. Names are looked up again every 10 s.
+/// Each address of a URL's host is a worker. Names are looked up again every 10 s. It keeps to
+/// the cluster that answers first, until that has been replaced or no address leads there.
 #[derive(Clone)]
 pub struct Client {
     workers: Arc<Workers>,
@@ -72,8 +72,7 @@ impl Client {
         credentials: &Credentials,
         look_up: LookUp,
     ) -> Result<Self, Error> {
-        let hosts = urls.into_iter().map(|url| Host::new(url.as_ref(), credentials, &look_up));
-        let mut hosts = hosts.collect::<Result<Vec<_>, _>>()?;
+        let mut hosts = Host::all(urls, credentials, &look_up)?;
         let index = open_any(&mut hosts).await?;
         Ok(Self::over(hosts, index))
     }
@@ -112,18 +111,16 @@ impl Client {
         self.workers.pool()
     }
 
-    /// Fails if its URLs lead to more than one cluster, since each call would go to any of them.
+    /// Has it and its clones never follow their URLs to another cluster. That is for work of many
+    /// calls, which would otherwise be half done in each.
+    pub fn keep_to_its_cluster(&self) {
+        self.workers.stay_home();
+    }
+
+    /// Fails if its URLs lead to more than one cluster, since it is chance which of them it has.
     /// A worker that is silent for a second is passed over.
     pub async fn check_is_of_one_cluster(&self) -> Result<(), Error> {
-        let pool = self.pool();
-        let connections @ [_, _, ..] = pool.connections() else { return Ok(()) };
-        let ask = async |connection: &Connection| {
-            let link = tokio::time::timeout(ATTEMPT_TIMEOUT_FIRST, connection.endpoint().open());
-            Some((connection.url().to_owned(), link.await.ok()?.ok()?.cluster()?))
-        };
-        let mut answers = join_all(connections.iter().map(ask)).await.into_iter().flatten();
-        let Some((one, cluster)) = answers.next() else { return Ok(()) };
-        let Some((other, _)) = answers.find(|(_, it)| *it != cluster) else { return Ok(()) };
+        let Some([one, other]) = self.workers.find_two_clusters().await else { return Ok(()) };
         Err(Error::Address(format!(
             "{one} and {other} are workers of different clusters; name only those of one"
         )))
@@ -198,23 +195,17 @@ impl Client {
             None => self.timeout,
         };
         let (mut pause, mut may_have_run, mut overloads) = (PAUSE_FIRST, false, 0);
+        let mut pool = self.pool();
         loop {
-            let (pool, index) = self.choose(overloads / OVERLOAD_TRIES);
+            let preferred = self.preferred.load(Ordering::Relaxed) + overloads / OVERLOAD_TRIES;
+            let index = preferred % pool.connections().len();
             let timeout = patience.min(deadline.saturating_duration_since(Instant::now()));
             let timed = crossing.as_ref().map(|crossing| (crossing, Instant::now()));
             let answer =
                 call_and_confirm(&pool, index, operation.clone(), is_new_id, timeout).await;
             is_new_id = false;
-            match (timed, &answer) {
-                (Some((crossing, _)), Answer::Unknown(Problem { code: Code::Timeout, .. })) => {
-                    crossing.back_off();
-                }
-                (Some((crossing, began)), Answer::Decided { .. } | Answer::Found(_))
-                    if !may_have_run =>
-                {
-                    crossing.record_first_try(began.elapsed());
-                }
-                _ => {}
+            if let Some((crossing, began)) = timed {
+                learn_pace(crossing, &answer, (!may_have_run).then_some(began));
             }
             let code = match &answer {
                 Answer::Unknown(problem)
@@ -259,14 +250,12 @@ impl Client {
             if code == Code::Timeout {
                 patience = self.timeout.min(patience * 2);
             }
+            // A call in doubt stays with its cluster.
+            let latest = self.pool();
+            if !may_have_run || latest.has_home_of(&pool) {
+                pool = latest;
+            }
         }
-    }
-
-    /// The worker that is `shift` after the preferred one.
-    fn choose(&self, shift: usize) -> (Arc<Pool>, usize) {
-        let pool = self.pool();
-        let index = (self.preferred.load(Ordering::Relaxed) + shift) % pool.connections().len();
-        (pool, index)
     }
 
     /// Requests that fail together move the preference only once.
@@ -322,6 +311,17 @@ impl Client {
                 asked.extend(others.next().map(&ask));
             }
         }
+    }
+}
+
+/// `first_began` is when the attempt began, if no earlier one can have arrived.
+fn learn_pace(crossing: &Crossing, answer: &Answer, first_began: Option<Instant>) {
+    match (answer, first_began) {
+        (Answer::Unknown(Problem { code: Code::Timeout, .. }), _) => crossing.back_off(),
+        (Answer::Decided { .. } | Answer::Found(_), Some(began)) => {
+            crossing.record_first_try(began.elapsed());
+        }
+        _ => {}
     }
 }
 

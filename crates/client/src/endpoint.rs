@@ -17,6 +17,7 @@ use reqwest::{Method, RequestBuilder, Response, StatusCode, Upgraded, Url, heade
 use serde::Deserialize;
 use tokio::time::sleep;
 
+use crate::home::{Home, Sighting, check_target_arrived};
 use crate::hosts::{LookUp, ask_the_system};
 use crate::token_file::READ_INTERVAL;
 use crate::{Answer, Code, Credentials, Error, Problem, TokenFile};
@@ -35,13 +36,14 @@ pub(crate) struct Endpoint {
     http: reqwest::Client,
     /// Only if the URL is `https`.
     token_file: Option<TokenFile>,
+    /// With none, it takes whichever cluster is there.
+    home: Option<Arc<Home>>,
 }
 
 /// A stream that speaks the batched protocol.
 pub(crate) struct Stream {
     pub(crate) bytes: Upgraded,
-    /// The id of the worker's cluster, if it says.
-    pub(crate) cluster: Option<HeaderValue>,
+    pub(crate) sighting: Option<Sighting>,
     /// The one from a token file that it was opened with.
     pub(crate) token: Option<HeaderValue>,
 }
@@ -51,16 +53,8 @@ pub(crate) enum Link {
     Upgraded(Stream),
     /// One HTTP request for each.
     Plain {
-        cluster: Option<HeaderValue>,
+        sighting: Option<Sighting>,
     },
-}
-
-impl Link {
-    /// The id of the worker's cluster, if it says.
-    pub(crate) fn cluster(self) -> Option<HeaderValue> {
-        let (Self::Upgraded(Stream { cluster, .. }) | Self::Plain { cluster }) = self;
-        cluster
-    }
 }
 
 pub(crate) enum NoUpgrade {
@@ -96,7 +90,47 @@ impl Endpoint {
     /// The worker at one of its name's addresses.
     pub(crate) fn at(&self, address: SocketAddr, credentials: &Credentials) -> Result<Self, Error> {
         let only: LookUp = Arc::new(move |_| Box::pin(ready(Ok(vec![address]))));
-        Ok(Self { address: Some(address), ..Self::resolving(self.url(), credentials, only)? })
+        let there = Self::resolving(self.url(), credentials, only)?;
+        Ok(Self { address: Some(address), home: self.home.clone(), ..there })
+    }
+
+    /// The same address, for only that cluster, or for any.
+    pub(crate) fn of(&self, home: Option<Arc<Home>>) -> Self {
+        Self { home, ..self.clone() }
+    }
+
+    pub(crate) fn home(&self) -> Option<&Arc<Home>> {
+        self.home.as_ref()
+    }
+
+    /// Asks which cluster is there, whichever it is.
+    pub(crate) async fn sight(&self) -> Option<Sighting> {
+        let any = self.of(None);
+        let (response, _) = any.send(any.request(Method::GET, "/v1/")).await.ok()?;
+        if let Some(sighting) = Sighting::of(response.headers()) {
+            return Some(sighting);
+        }
+        // An older worker says so only here.
+        let (Link::Upgraded(Stream { sighting, .. }) | Link::Plain { sighting }) =
+            any.open().await.ok()?;
+        sighting
+    }
+
+    /// Fails if an answer shows that its request went astray.
+    pub(crate) fn check_way(&self, response: &Response) -> Result<(), Problem> {
+        check_target_arrived(self.url(), response.headers())?;
+        self.home.as_ref().map_or(Ok(()), |home| home.check(self.url(), response.headers()))
+    }
+
+    /// The token file's present token.
+    pub(crate) fn token(&self) -> Option<HeaderValue> {
+        self.token_file.as_ref()?.token()
+    }
+
+    /// Whether the token file gives another than `token`, once it has been read again.
+    pub(crate) async fn is_replaced(&self, token: Option<&HeaderValue>) -> bool {
+        let Some(file) = &self.token_file else { return false };
+        Box::pin(file.replace(token, self)).await
     }
 
     pub(crate) fn resolving(
@@ -120,6 +154,7 @@ impl Endpoint {
             address: None,
             http: http.map_err(|error| Error::Address(root_cause(&error)))?,
             token_file,
+            home: None,
         })
     }
 
@@ -131,11 +166,8 @@ impl Endpoint {
 
     /// Whether `answer` is a refusal of `token`, and the token file now gives another.
     pub(crate) async fn is_mended(&self, answer: &Answer, token: Option<&HeaderValue>) -> bool {
-        let (Some(file), Answer::Refused(why) | Answer::Unknown(why)) = (&self.token_file, answer)
-        else {
-            return false;
-        };
-        why.code == Code::Unauthenticated && Box::pin(file.replace(token, self)).await
+        let (Answer::Refused(why) | Answer::Unknown(why)) = answer else { return false };
+        why.code == Code::Unauthenticated && self.is_replaced(token).await
     }
 
     /// Ends once the token file gives another than `token`.
@@ -208,11 +240,16 @@ impl Endpoint {
 
     /// `path` must already be percent-encoded.
     pub(crate) fn request(&self, method: Method, path: &str) -> RequestBuilder {
-        let request = self.http.request(method, format!("{}{path}", self.url()));
-        let accept = match path.len() {
-            ..=REPEATED_PATH_BYTES_MAX => format!("*/*; target=\"{path}\", {MARKED_JSON_LINES}"),
-            _ => format!("*/*, {MARKED_JSON_LINES}"),
-        };
+        let mut request = self.http.request(method, format!("{}{path}", self.url()));
+        let mut accept = "*/*".to_owned();
+        if path.len() <= REPEATED_PATH_BYTES_MAX {
+            accept += &format!("; target=\"{path}\"");
+        }
+        if let Some(cluster) = self.home.as_ref().and_then(|home| home.cluster()) {
+            accept += &format!("; cluster=\"{cluster}\"");
+            request = request.header(batch::CLUSTER, cluster);
+        }
+        let accept = format!("{accept}, {MARKED_JSON_LINES}");
         request.header(TARGET_HEADER, path).header(reqwest::header::ACCEPT, accept)
     }
 
@@ -241,7 +278,7 @@ impl Endpoint {
             }
         };
         match greeting.take_output() {
-            Some(Ok(cluster)) => Ok(Link::Plain { cluster }),
+            Some(Ok(sighting)) => Ok(Link::Plain { sighting }),
             Some(Err(refusal)) if refusal.code != Code::Unavailable => Err(refusal),
             _ => Err(problem),
         }
@@ -260,12 +297,13 @@ impl Endpoint {
             return Err(NoUpgrade::Unanswered(unavailable(message)));
         };
         let (response, token) = response.map_err(lost)?;
+        self.check_way(&response).map_err(NoUpgrade::Failed)?;
         match response.status() {
             StatusCode::SWITCHING_PROTOCOLS => {
-                let cluster = response.headers().get(batch::CLUSTER).cloned();
+                let sighting = Sighting::of(response.headers());
                 let bytes = response.upgrade().await;
                 let bytes = bytes.map_err(lost)?;
-                Ok(Stream { bytes, cluster, token })
+                Ok(Stream { bytes, sighting, token })
             }
             StatusCode::UPGRADE_REQUIRED => Err(NoUpgrade::NotPassed(unavailable(format!(
                 "{url} does not speak {}; use a client of the same version as the cluster",

@@ -8,17 +8,18 @@ use reqwest::{Method, RequestBuilder, Response, StatusCode};
 
 use crate::client::is_passing;
 use crate::endpoint::{Endpoint, Failure};
+use crate::home::Sighting;
 use crate::{Answer, Code, Problem};
 
 /// How long past its timeout a request is kept open, so that the worker can say what held it up.
 const GRACE: Duration = Duration::from_secs(1);
 
 impl Endpoint {
-    /// Checks that a worker takes such calls, and gives the id of its cluster, if it says.
-    pub(crate) async fn greet(&self, timeout: Duration) -> Result<Option<HeaderValue>, Problem> {
+    /// Checks that a worker takes such calls, and gives what it says of its cluster.
+    pub(crate) async fn greet(&self, timeout: Duration) -> Result<Option<Sighting>, Problem> {
         let response = self.accepted(self.posting(Vec::new()).timeout(timeout)).await;
         let (response, _) = response.map_err(|(Failure::Refused(it) | Failure::Unknown(it))| it)?;
-        Ok(response.headers().get(batch::CLUSTER).cloned())
+        Ok(Sighting::of(response.headers()))
     }
 
     pub(crate) async fn post(&self, Call { timeout_ms, operation, .. }: Call) -> Answer {
@@ -57,6 +58,7 @@ impl Endpoint {
         let lost = |error| Failure::Unknown(unavailable(self.explain(&error)));
         self.prepare_token().await.map_err(Failure::Refused)?;
         let (response, token) = self.send(request).await.map_err(lost)?;
+        self.check_way(&response).map_err(Failure::Unknown)?;
         let (status, kind) = (response.status(), response.headers().get(CONTENT_TYPE));
         if status == StatusCode::OK && kind.is_some_and(|kind| kind == batch::MEDIA_TYPE) {
             return Ok((response, token));

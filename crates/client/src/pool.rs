@@ -42,6 +42,12 @@ impl Pool {
         &self.connections
     }
 
+    /// Whether both are for one cluster.
+    pub(crate) fn has_home_of(&self, other: &Self) -> bool {
+        let home = |pool: &Self| pool.connections[0].endpoint().home().map(Arc::as_ptr);
+        home(self) == home(other)
+    }
+
     /// Like [`Connection::call`], on connection number `worker` unless another is known
     /// to be better.
     pub async fn call(&self, worker: usize, operation: Operation, timeout: Duration) -> Answer {

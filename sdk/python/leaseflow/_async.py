@@ -366,7 +366,8 @@ class AsyncClient:
         """Connections belong to one event loop. So another, as after a fork, starts afresh."""
         if self._loop is not (loop := asyncio.get_running_loop()):
             hosts = [Host(Worker(*each)) for each in self._settings]
-            self._loop, self._workers = loop, Workers(hosts)
+            cluster = self._workers.home.cluster if self._loop else ""
+            self._loop, self._workers = loop, Workers(hosts, cluster)
         return self._workers
 
 

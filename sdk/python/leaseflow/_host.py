@@ -26,7 +26,6 @@ _random = random.SystemRandom()
 
 class Host:
     def __init__(self, named: Worker) -> None:
-        self.has_answered = False
         self._named = named
         # The preferred one is first.
         self._workers = [named] if named.ip else []
@@ -35,6 +34,22 @@ class Host:
         # It gives any failure.
         self._lookup: asyncio.Task[Body | None] | None = None
         self._looked_up_at = -math.inf
+        # What the last lookup that succeeded gave.
+        self._ips: list[str] = []
+
+    @property
+    def has_answered(self) -> bool:
+        """Whether any of its addresses ever has."""
+        return self._named.has_url_answered
+
+    @property
+    def is_unexplored(self) -> bool:
+        """Whether its name has yet to be looked up."""
+        return not self._workers and self._looked_up_at == -math.inf
+
+    @property
+    def workers(self) -> list[Worker]:
+        return self._workers
 
     @property
     def is_open(self) -> bool:
@@ -56,7 +71,6 @@ class Host:
             following = next((it for it in in_turn if it not in asked), None)
             for worker in in_turn:
                 if worker.has_answered and (worker is following or worker in asked):
-                    self.has_answered = True
                     if not self._workers[0].has_answered:
                         self._turn(self._workers.index(worker))
                     return worker
@@ -113,7 +127,7 @@ class Host:
             return
         age_s = monotonic() - self._looked_up_at
         if age_s > IDLE_TIMEOUT_S:
-            # After so long a rest, they may be another cluster's.
+            # After so long a rest the name may have moved, so calls wait to hear.
             self._adopt([])
         if age_s >= interval_s or not self._workers:
             self._lookup = asyncio.create_task(self._look_up())
@@ -121,9 +135,10 @@ class Host:
     async def _look_up(self) -> Body | None:
         failure = None
         try:
-            self._adopt(await _addresses_of(self._named.name))
+            self._ips = await _addresses_of(self._named.name)
         except (OSError, UnicodeError) as error:
             failure = self._named.silence("refused", error)
+        self._adopt(self._ips)
         self._lookup, self._looked_up_at = None, monotonic()
         return failure
 

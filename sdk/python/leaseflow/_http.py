@@ -27,6 +27,10 @@ ABSENT_ENDINGS = {"value": " has no value", "outcome": " has no outcome yet"}
 PLAIN_NAME = re.compile("[a-z0-9_-]+([.:][a-z0-9_-]+)*")
 # Asks for a last line, since a proxy may hide that a stream broke off. An older worker gives none.
 MARKED = "end=marked"
+STRIPPED = (
+    "a proxy there removes both Leaseflow-Target and Accept, so a changed name would go unnoticed; "
+    "have it pass one"
+)
 
 
 class Request(NamedTuple):
@@ -37,6 +41,8 @@ class Request(NamedTuple):
     # What it reads, if anything: "value", "keys", "events", "changes", "lines", "digest",
     # "token" or "outcome".
     reads: str | None = None
+    # The only cluster that may take it, if that is known.
+    cluster: str = ""
 
 
 def target(collection: str, name: str, verb: str = "") -> str:
@@ -71,6 +77,8 @@ class Link(asyncio.Protocol):
         # It then belongs to the feed's reader.
         self.is_feed = False
         self.is_end_marked = False
+        # Those of the present exchange's answer, once its head has come.
+        self.headers: dict[bytes, bytes] = {}
         self._http = h11.Connection(h11.CLIENT)
         self._arrived = asyncio.Event()
         self._is_late = False
@@ -111,6 +119,7 @@ class Link(asyncio.Protocol):
         Until `latest`, each piece of it renews the timeout, since events that were given up on
         stay leased.
         """
+        self.headers = {}
         if timeout_s <= 0:
             raise TimeoutError
         self._is_late, loop = False, asyncio.get_running_loop()
@@ -152,7 +161,8 @@ class Link(asyncio.Protocol):
                 break
             if isinstance(event, h11.Response):
                 status = event.status_code
-                kind = dict(event.headers).get(b"content-type", b"")
+                self._take_head(event)
+                kind = self.headers.get(b"content-type", b"")
                 has_lines = kind.startswith(b"application/jsonl")
                 if request.reads == "changes" and status == 200 and has_lines:
                     self.is_feed, self.is_end_marked = True, MARKED.encode() in kind
@@ -161,12 +171,23 @@ class Link(asyncio.Protocol):
                 received += event.data
                 on_data()
             elif isinstance(event, h11.InformationalResponse) and event.status_code == 101:
+                self._take_head(event)
                 if (b"upgrade", UPGRADE.encode()) not in event.headers or any(
                     self._http.trailing_data
                 ):
                     raise ConnectionError("it did not keep to the upgrade")
                 return {}
         return _parse(request.reads, status, received)
+
+    @property
+    def is_stripped(self) -> bool:
+        """Whether the worker has said that the request came without its target."""
+        return self.headers.get(b"leaseflow-target") == b"missing"
+
+    def _take_head(self, head: h11.Response | h11.InformationalResponse) -> None:
+        self.headers = dict(head.headers)
+        if self.is_stripped:
+            raise ConnectionError(STRIPPED)
 
     def recycle(self) -> bool:
         """Gets ready for another exchange, if it can."""

@@ -16,6 +16,7 @@ from urllib.parse import urlsplit
 from ._answers import AddressError
 from ._connection import Connection
 from ._frames import UPGRADE, Body, Operation, fits_frame
+from ._home import Sighting, differ
 from ._http import IDLE_TIMEOUT_S, Link, Request, to_http
 from ._token_file import TokenFile
 from ._trust import Trust
@@ -77,7 +78,11 @@ class Worker:
         self.ip = address.host if _is_ip(address.host) else ip
         spelled = f"[{self.ip}]" if ":" in self.ip else self.ip
         self.ip_url = f"{address.scheme}://{spelled}:{address.port}{address.root}"
+        # Whether it may be sent calls. Otherwise it is greeted first.
         self.has_answered = False
+        # Whether any address of its URL ever has. The one that stands for the URL keeps this.
+        self.has_url_answered, self._named = False, self
+        self.sighting = Sighting()
         # When it last failed a request. Routes from before then are void.
         self.failed_at = -math.inf
         self._place = f"{self.url} ({ip})" if ip else self.url
@@ -89,6 +94,7 @@ class Worker:
         self._credential = token if self._tls else None
         # The one that opened the connection.
         self._connection_token: str | None = None
+        self._connection_cluster = ""
         self._idle: list[Link] = []
         self._connection: Connection | None = None
         self._greeting: asyncio.Task[Body | None] | None = None
@@ -99,18 +105,31 @@ class Worker:
         self._retry_at = None if batching else math.inf
 
     def at(self, ip: str) -> "Worker":
-        return Worker(self._address, self._credential, self._tls, self._is_batching, ip)
+        worker = Worker(self._address, self._credential, self._tls, self._is_batching, ip)
+        worker._named = self
+        return worker
+
+    def _note_answer(self) -> None:
+        self.has_answered = self._named.has_url_answered = True
 
     async def attempt(
-        self, request: Operation | Request, patience_s: float, deadline: float
+        self, request: Operation | Request, cluster: str, patience_s: float, deadline: float
     ) -> Body:
-        """Gives the answer's body, or one that stands for there being none."""
-        if isinstance(self._credential, TokenFile):
-            return await self._attempt_with(self._credential, request, patience_s, deadline)
-        return await self._attempt(request, patience_s, deadline)
+        """Gives the answer's body, or one that stands for there being none.
+
+        Only `cluster` will take the request, unless that is empty.
+        """
+        if isinstance(file := self._credential, TokenFile):
+            return await self._attempt_with(file, request, cluster, patience_s, deadline)
+        return await self._attempt(request, cluster, patience_s, deadline)
 
     async def _attempt_with(
-        self, file: TokenFile, request: Operation | Request, patience_s: float, deadline: float
+        self,
+        file: TokenFile,
+        request: Operation | Request,
+        cluster: str,
+        patience_s: float,
+        deadline: float,
     ) -> Body:
         """A call whose token is refused, and has been replaced by then, is one to try again."""
 
@@ -125,7 +144,7 @@ class Worker:
         failure = {} if file.token else await failure_of(exchanging)
         if not (token := file.token):
             return {"status": "refused", "code": "unavailable", "message": "no token"} | failure
-        body = await self._attempt(request, patience_s, deadline)
+        body = await self._attempt(request, cluster, patience_s, deadline)
         if body.get("code") != "unauthenticated" or body.get("status") == "aborted":
             return body
         if file.token == token:
@@ -143,18 +162,18 @@ class Worker:
         return credential.token if isinstance(credential, TokenFile) else credential
 
     async def _attempt(
-        self, request: Operation | Request, patience_s: float, deadline: float
+        self, request: Operation | Request, cluster: str, patience_s: float, deadline: float
     ) -> Body:
         latest, deadline = deadline, min(deadline, monotonic() + patience_s)
         if isinstance(request, Request):
-            return await self._exchange(request, deadline, latest)
+            return await self._exchange(request._replace(cluster=cluster), deadline, latest)
         if not fits_frame(request):
-            return await self._exchange(to_http(request), deadline)
+            return await self._exchange(to_http(request)._replace(cluster=cluster), deadline)
         if not self.is_connected() and self._upgrading and self._retry_at is None:
             # A proxy may leave an upgrade hanging, so half of the time is kept for plain HTTP.
             await asyncio.wait([self._upgrading], timeout=(deadline - monotonic()) / 2)
-        if not (self._connection and self.is_open):
-            return await self._exchange(to_http(request), deadline)
+        if not (self._connection and self.is_open) or differ(cluster, self._connection_cluster):
+            return await self._exchange(to_http(request)._replace(cluster=cluster), deadline)
         timeout_s = deadline - monotonic()
         try:
             return await self._connection.call(request, timeout_s, _told_ms(timeout_s))
@@ -196,11 +215,14 @@ class Worker:
         body = await self._exchange(Request("GET", "/v1/", {}), monotonic() + self._greeting_s)
         if body.get("code") == "timeout":
             self._greeting_s = min(2 * self._greeting_s, GREETING_TIMEOUT_MAX_S)
+        if "is_silence" not in body and body.get("status") != "refused":
+            body = self.silence("refused", OSError("it is not a Leaseflow worker"))
         if "is_silence" in body:
+            self.has_answered = False
+            self.sighting.miss()
             return body
-        if body.get("status") != "refused":
-            return self.silence("refused", OSError("it is not a Leaseflow worker"))
-        self.has_answered = True
+        self.sighting.renew()
+        self._note_answer()
         return None
 
     async def _upgrade(self) -> None:
@@ -211,8 +233,9 @@ class Worker:
             token = self._token
             if not await self._send(link, request, deadline):
                 self._connection, link = Connection(link.transport), None
-                self._connection_token = token
-                self.has_answered, self._retry_at = True, None
+                self._connection_token, self._connection_cluster = token, self.sighting.cluster
+                self._retry_at = None
+                self._note_answer()
                 return
         except OSError:
             pass
@@ -226,6 +249,11 @@ class Worker:
         if len(request.path) > PATH_BYTES_MAX:
             message = "a key or a name is far over its limit"
             return {"status": "refused", "code": "too_large", "message": message}
+        if differ(request.cluster, theirs := self.sighting.cluster):
+            # That may have changed.
+            self.greet()
+            reason = f"it is of cluster {theirs}, and this call is for {request.cluster}"
+            return self.silence("refused", OSError(reason))
         try:
             link = await self._take_link(deadline)
         except OSError as error:
@@ -271,12 +299,23 @@ class Worker:
     async def _send(self, link: Link, request: Request, deadline: float, latest: float = 0) -> Body:
         timeout_s = deadline - monotonic()
         told = {"leaseflow-timeout-ms": str(_told_ms(timeout_s)), "leaseflow-target": request.path}
+        told["accept"] = request.headers.get("accept", "*/*")
         if len(request.path) <= REPEATED_PATH_BYTES_MAX:
-            told["accept"] = request.headers.get("accept", "*/*") + f'; target="{request.path}"'
+            told["accept"] += f'; target="{request.path}"'
+        if request.cluster:
+            told["leaseflow-cluster"] = request.cluster
+            told["accept"] += f'; cluster="{request.cluster}"'
         if token := self._token:
             told["authorization"] = f"Bearer {token}"
         path, headers = self._address.root + request.path, self._headers | request.headers | told
-        return await link.exchange(request._replace(path=path, headers=headers), timeout_s, latest)
+        request = request._replace(path=path, headers=headers)
+        try:
+            return await link.exchange(request, timeout_s, latest)
+        finally:
+            if link.is_stripped:
+                self.has_answered = False
+            elif cluster := link.headers.get(b"leaseflow-cluster"):
+                self.sighting.hear(cluster.decode("latin-1"), b"leaseflow-closed" in link.headers)
 
     def _close_idle(self) -> None:
         while self._idle:

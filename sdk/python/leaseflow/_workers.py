@@ -1,7 +1,8 @@
 """Sending a request to one worker after another, until it has a lasting answer.
 
 Every request here can be repeated safely. Once any copy may have arrived, only
-an outcome settles it: a later refusal speaks for its own copy alone.
+an outcome settles it: a later refusal speaks for its own copy alone. So every failure leaves by
+`_failure`, which is told of that doubt.
 """
 
 import asyncio
@@ -9,9 +10,10 @@ import math
 import random
 import time
 
-from ._answers import AddressError, RefusedError, UnknownError, outcome_of
+from ._answers import AddressError, LeaseflowError, RefusedError, UnknownError, outcome_of
 from ._frames import Body, Operation
 from ._gate import Gate
+from ._home import Home
 from ._host import Host
 from ._http import Request
 from ._routes import Routes
@@ -41,8 +43,9 @@ CROWDED = "its time ran out behind this client's other calls; make fewer at once
 
 
 class Workers:
-    def __init__(self, all: list[Host]) -> None:
+    def __init__(self, all: list[Host], cluster: str = "") -> None:
         self.all = all
+        self.home = Home(all, cluster)
         self._routes = Routes(all)
         # Staying with one worker keeps this client's keys together. Clients start apart.
         self._preferred = random.SystemRandom().randrange(len(all))
@@ -71,14 +74,13 @@ class Workers:
         overloads, has_met_silence = 0, False
         routed = self._routes.choose(request) if isinstance(request, Operation) else None
         gate = self._gate_for(request)
+        # A call in doubt stays with it.
+        cluster = ""
         while True:
             # With no token the last answer stands, for another pause.
             is_sent = overloads == 0 or self._add_tokens(-1)
             if is_sent and not (gate.try_enter() or await gate.enter(deadline, bool(failures))):
-                code, message = "timeout", CROWDED
-                raise (
-                    _unknown(request, code, message) if is_in_doubt else RefusedError(code, message)
-                )
+                raise _failure(request, is_in_doubt, "timeout", CROWDED)
             turn = overloads // OVERLOAD_TRIES
             index = ((routed.host if routed else self._preferred) + turn) % len(self.all)
             host, shift = self.all[index], turn // len(self.all)
@@ -91,13 +93,17 @@ class Workers:
                     reached = worker or await host.reach(shift, deadline)
                     if isinstance(reached, Worker):
                         worker = reached
-                        body = await worker.attempt(request, patience_s, deadline)
+                        if not (is_in_doubt and cluster):
+                            cluster = self.home.cluster_at(worker)
+                        body = await worker.attempt(request, cluster, patience_s, deadline)
+                        cluster = cluster or worker.sighting.cluster
                     else:
                         body = reached
                 except Exception as error:
                     if not is_in_doubt:
                         raise
-                    raise _unknown(request, "unavailable", f"a retry failed: {error!r}") from error
+                    message = f"a retry failed: {error!r}"
+                    raise _failure(request, is_in_doubt, "unavailable", message) from error
                 finally:
                     gate.leave()
             if "advice" in body:
@@ -132,12 +138,12 @@ class Workers:
             is_out_of_time = time.monotonic() + jittered_s >= deadline
             # Silence does not show that an address is wrong.
             has_met_silence |= code == "timeout"
-            if is_out_of_time or (len(failures) == len(self.all) and not has_met_silence):
-                self._check_addresses(failures)
+            is_hopeless = is_out_of_time or (len(failures) == len(self.all) and not has_met_silence)
+            # A cluster that has answered before is worth waiting for.
+            if is_hopeless and not any(it.has_answered for it in self.all):
+                raise _failure(request, is_in_doubt, "bad_address", _unreachable(failures))
             if is_out_of_time or not is_passing:
-                if not is_in_doubt:
-                    raise RefusedError(code, message)
-                raise _unknown(request, code, message)
+                raise _failure(request, is_in_doubt, code, message)
             # A worker that has not been tried is no reason to wait.
             if len(failures) < len(self.all) and not host.has_answered:
                 continue
@@ -162,19 +168,21 @@ class Workers:
         self._tokens += change * is_covered
         return is_covered
 
-    def _check_addresses(self, failures: dict[Host, str]) -> None:
-        # A cluster that has answered before is worth waiting for.
-        if not any(host.has_answered for host in self.all):
-            places = ", or at ".join(failures.values())
-            advice = "check the address, and that the worker is running"
-            raise AddressError("bad_address", f"cannot reach a worker at {places}; {advice}")
+
+def _unreachable(failures: dict[Host, str]) -> str:
+    advice = "check the address, and that the worker is running"
+    return f"cannot reach a worker at {', or at '.join(failures.values())}; {advice}"
 
 
 def _is_watch(request: Operation | Request) -> bool:
     return isinstance(request, Operation) and request.verb == "watch"
 
 
-def _unknown(request: Operation | Request, code: str, message: str) -> UnknownError:
+def _failure(
+    request: Operation | Request, is_in_doubt: bool, code: str, message: str
+) -> LeaseflowError:
+    if not is_in_doubt:
+        return (AddressError if code == "bad_address" else RefusedError)(code, message)
     if isinstance(request, Operation):
         return UnknownError(code, message, request.id, request.first_sent_ms)
     return UnknownError(code, message)

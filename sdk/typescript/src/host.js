@@ -19,7 +19,6 @@ const HEAD_START_MS = 250;
 /** @typedef {import("./frames.js").Reply} Reply */
 
 class Host {
-  hasAnswered = false;
   #named;
   /** The preferred one is first. @type {Worker[]} */
   #workers;
@@ -31,6 +30,16 @@ class Host {
   constructor(named) {
     this.#named = named;
     this.#workers = named.address ? [named] : [];
+  }
+
+  /** Whether any of its addresses ever has. */
+  get hasAnswered() {
+    return this.#named.hasUrlAnswered;
+  }
+
+  /** @returns {readonly Worker[]} */
+  get workers() {
+    return this.#workers;
   }
 
   /** The worker that is `shift` after the preferred one, if it has answered. @param {number} shift */
@@ -65,7 +74,6 @@ class Host {
       const next = inTurn.find((it) => !failures.has(it));
       const worker = inTurn.find((it) => it.hasAnswered && (it === next || failures.has(it)));
       if (worker) {
-        this.hasAnswered = true;
         if (!this.#workers[0].hasAnswered) this.#turn(this.#workers.indexOf(worker));
         return { worker };
       }
@@ -106,12 +114,16 @@ class Host {
     if (this.#named.address || this.#lookup) return;
     const ageMs = performance.now() - this.#lookedUpAt;
     if (ageMs < intervalMs && this.#workers.length > 0) return;
-    // After so long a rest, they may be another cluster's.
+    const known = this.#workers.map((it) => `${it.address}`);
+    // After so long a rest the name may have moved, so calls wait to hear.
     if (ageMs > IDLE_TIMEOUT_MS) this.#adopt([]);
     this.#lookup = dns.promises
       .lookup(this.#named.name, { all: true })
       .then((found) => void this.#adopt(found.map((it) => it.address)))
-      .catch((error) => silence("refused", this.#named.url, error.message))
+      .catch((error) => {
+        this.#adopt(known);
+        return silence("refused", this.#named.url, error.message);
+      })
       .finally(() => ([this.#lookup, this.#lookedUpAt] = [undefined, performance.now()]));
   }
 

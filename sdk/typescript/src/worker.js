@@ -11,6 +11,7 @@ const { isIP } = require("node:net");
 const { AddressError, silence } = require("./answers.js");
 const { Connection } = require("./connection.js");
 const { UPGRADE, fitsFrame } = require("./frames.js");
+const { Sighting } = require("./home.js");
 const { fromJson } = require("./json.js");
 const { anchored, checkUnlessRevoked, readPem } = require("./revoked.js");
 
@@ -37,19 +38,25 @@ const PLAIN_NAME = /^[a-z0-9_-]+([.:][a-z0-9_-]+)*$/;
 /** A path up to this long is in `Accept` too, for a proxy that drops unknown headers. */
 const REPEATED_PATH_BYTES_MAX = 4096;
 const NOT_A_WORKER = "it is not a Leaseflow worker";
+const STRIPPED =
+  "a proxy there removes both Leaseflow-Target and Accept, so a changed name would go unnoticed; have it pass one";
 
 /**
  * What it `reads`, if anything, is "value", "keys", "events", "changes", "lines", "digest", "token" or "outcome".
- * @typedef {{ method: string, path: string, headers?: Record<string, string>, body?: string, signal?: AbortSignal, reads?: string }} Request
+ * @typedef {{ method: string, path: string, headers?: Record<string, string>, body?: string, signal?: AbortSignal, reads?: string, cluster?: string }} Request
  */
 
 /** @typedef {import("./frames.js").Operation} Operation */
 /** @typedef {import("./frames.js").Reply} Reply */
 
 class Worker {
+  /** Whether it may be sent calls. Otherwise it is greeted first. */
   hasAnswered = false;
+  sighting = new Sighting();
   /** When it last failed a request. Routes from before then are void. */
   failedAt = -Infinity;
+  /** The workers behind one URL share it. */
+  #byUrl = { hasAnswered: false };
   #url;
   #options;
   #transport;
@@ -58,6 +65,8 @@ class Worker {
   #tokenFile;
   /** The one from the token file that opened the connection. @type {string | undefined} */
   #connectionToken;
+  /** @type {string | undefined} */
+  #connectionCluster;
   /** @type {Promise<Reply | undefined> | undefined} */
   #greeting;
   /** It doubles after each silence, since the way there may be slow. */
@@ -116,25 +125,51 @@ class Worker {
 
   /** @param {string} address */
   at(address) {
-    return new Worker(this.url, this.#options, address);
+    const worker = new Worker(this.url, this.#options, address);
+    worker.#byUrl = this.#byUrl;
+    return worker;
+  }
+
+  get hasUrlAnswered() {
+    return this.#byUrl.hasAnswered;
+  }
+
+  #noteAnswer() {
+    this.hasAnswered = this.#byUrl.hasAnswered = true;
   }
 
   /**
-   * Gives the worker's reply, or one that stands for there being none.
-   * @param {Request | Operation} request @param {number} patienceMs @param {number} deadline
-   * @returns {Promise<Reply>}
+   * Notes what an answer says of its cluster. Gives whether the request arrived with its target.
+   * @param {import("node:http").IncomingMessage} response
    */
-  attempt(request, patienceMs, deadline) {
-    if (this.#tokenFile) return this.#attemptWith(this.#tokenFile, request, patienceMs, deadline);
-    return this.#send(request, patienceMs, deadline);
+  #hear({ headers }) {
+    if (headers["leaseflow-target"] === "missing") {
+      this.hasAnswered = false;
+      return false;
+    }
+    const cluster = /** @type {string | undefined} */ (headers["leaseflow-cluster"]);
+    if (cluster) this.sighting.hear(cluster, "leaseflow-closed" in headers);
+    return true;
+  }
+
+  /**
+   * Gives the worker's reply, or one that stands for there being none. Only `cluster` will take it.
+   * @param {Request | Operation} request @param {string | undefined} cluster
+   * @param {number} patienceMs @param {number} deadline @returns {Promise<Reply>}
+   */
+  attempt(request, cluster, patienceMs, deadline) {
+    const file = this.#tokenFile;
+    if (file) return this.#attemptWith(file, request, cluster, patienceMs, deadline);
+    return this.#send(request, cluster, patienceMs, deadline);
   }
 
   /**
    * A call whose token is refused, and has been replaced by then, counts as one to try again.
    * @param {import("./token-file.js").TokenFile} file @param {Request | Operation} request
+   * @param {string | undefined} cluster
    * @param {number} patienceMs @param {number} deadline @returns {Promise<Reply>}
    */
-  async #attemptWith(file, request, patienceMs, deadline) {
+  async #attemptWith(file, request, cluster, patienceMs, deadline) {
     const late = { code: "timeout", message: "the JWT was not exchanged in time" };
     /** Gives the failure, if there is one. @param {Promise<void> | undefined} exchanging */
     const wait = async (exchanging) => {
@@ -146,7 +181,7 @@ class Worker {
     const failure = file.token ? undefined : await wait(exchanging);
     const { token } = file;
     if (!token) return { body: { status: "refused", ...failure } };
-    const reply = await this.#send(request, patienceMs, deadline);
+    const reply = await this.#send(request, cluster, patienceMs, deadline);
     if (reply.body.code !== "unauthenticated" || reply.body.status === "aborted") return reply;
     const why = file.token === token ? await wait(file.renew(this.#exchangeJwt, true)) : undefined;
     return { body: { ...reply.body, ...(file.token === token ? why : { code: "unavailable" }) } };
@@ -158,17 +193,22 @@ class Worker {
     return this.#exchange(request, EXCHANGE_TIMEOUT_MS, { isShared: true });
   };
 
-  /** @param {Request | Operation} request @param {number} patienceMs @param {number} deadline */
-  #send(request, patienceMs, deadline) {
+  /**
+   * @param {Request | Operation} request @param {string | undefined} cluster
+   * @param {number} patienceMs @param {number} deadline
+   */
+  #send(request, cluster, patienceMs, deadline) {
     const timeoutMs = Math.min(patienceMs, msUntil(deadline));
-    if ("path" in request) return this.#exchange(request, timeoutMs, { deadline });
-    if (!fitsFrame(request)) return this.#exchange(toHttp(request), timeoutMs);
+    if ("path" in request) return this.#exchange({ ...request, cluster }, timeoutMs, { deadline });
+    if (!fitsFrame(request)) return this.#exchange({ ...toHttp(request), cluster }, timeoutMs);
     if (this.isConnected() || !this.#upgrading || this.#retryAt !== undefined) {
-      return this.#perform(request, timeoutMs);
+      return this.#perform(request, cluster, timeoutMs);
     }
     // A proxy may leave an upgrade hanging, so half of the time is kept for plain HTTP.
     const end = performance.now() + timeoutMs;
-    return within(timeoutMs / 2, this.#upgrading).then(() => this.#perform(request, msUntil(end)));
+    return within(timeoutMs / 2, this.#upgrading).then(() =>
+      this.#perform(request, cluster, msUntil(end)),
+    );
   }
 
   /** Whether a batched connection is open. If not, this starts to make one. */
@@ -176,10 +216,11 @@ class Worker {
     if (this.#openConnection()) return true;
     if (!this.#upgrading && performance.now() >= (this.#retryAt ?? 0)) {
       const token = this.#tokenFile?.token;
-      this.#upgrading = this.#upgrade().then((connection) => {
+      this.#upgrading = this.#upgrade().then(({ connection, cluster }) => {
+        this.#connectionCluster = cluster;
         [this.#connection, this.#connectionToken, this.#upgrading] = [connection, token, undefined];
         this.#retryAt = connection ? undefined : performance.now() + UPGRADE_PAUSE_MS;
-        if (connection) this.hasAnswered = true;
+        if (connection) this.#noteAnswer();
       });
     }
     return false;
@@ -192,10 +233,12 @@ class Worker {
     this.#connection.close("its token was replaced");
   }
 
-  /** @param {Operation} operation @param {number} timeoutMs */
-  #perform(operation, timeoutMs) {
+  /** @param {Operation} operation @param {string | undefined} cluster @param {number} timeoutMs */
+  #perform(operation, cluster, timeoutMs) {
     const connection = this.#openConnection();
-    if (!connection) return this.#exchange(toHttp(operation), timeoutMs);
+    if (!connection || differ(cluster, this.#connectionCluster)) {
+      return this.#exchange({ ...toHttp(operation), cluster }, timeoutMs);
+    }
     return connection.call(operation, timeoutMs, Math.ceil(timeoutMs * WORKER_SHARE));
   }
 
@@ -210,27 +253,33 @@ class Worker {
         this.#greeting = undefined;
         if (reply.body.code === "timeout")
           this.#greetingMs = Math.min(2 * this.#greetingMs, GREETING_TIMEOUT_MAX_MS);
-        if (reply.isSilence) return reply;
-        if (reply.body.status !== "refused") return silence("refused", this.place, NOT_A_WORKER);
-        this.hasAnswered = true;
+        if (reply.isSilence || reply.body.status !== "refused") {
+          this.hasAnswered = false;
+          this.sighting.miss();
+          return reply.isSilence ? reply : silence("refused", this.place, NOT_A_WORKER);
+        }
+        this.sighting.renew();
+        this.#noteAnswer();
       },
     );
     return this.#greeting;
   }
 
-  /** @returns {Promise<Connection | undefined>} */
+  /** @returns {Promise<{ connection?: Connection, cluster?: string }>} */
   #upgrade() {
     return new Promise((resolve) => {
       const headers = { connection: "upgrade", upgrade: UPGRADE };
       const request = this.#open({ method: "GET", path: "/v1/batch", headers }, true);
       const timer = setTimeout(() => request.destroy(), GREETING_TIMEOUT_MS).unref();
       request.on("upgrade", (response, socket, head) => {
-        if (response.headers.upgrade !== UPGRADE || head.length > 0) return void socket.destroy();
-        resolve(new Connection(socket, this.place, IDLE_TIMEOUT_MS));
+        const isSwitched = response.headers.upgrade === UPGRADE && head.length === 0;
+        if (!isSwitched || !this.#hear(response)) return void socket.destroy();
+        const connection = new Connection(socket, this.place, IDLE_TIMEOUT_MS);
+        resolve({ connection, cluster: this.sighting.cluster });
       });
       request.on("response", (response) => response.resume());
       request.on("error", () => {});
-      request.on("close", () => resolve(void clearTimeout(timer)));
+      request.on("close", () => (clearTimeout(timer), resolve({})));
       request.end();
     });
   }
@@ -245,6 +294,12 @@ class Worker {
     if (request.path.length > PATH_BYTES_MAX) {
       const message = "a key or a name is far over its limit";
       return { body: { status: "refused", code: "too_large", message } };
+    }
+    if (differ(request.cluster, this.sighting.cluster)) {
+      // That may have changed.
+      this.greet();
+      const reason = `it is of cluster ${this.sighting.cluster}, and this call is for ${request.cluster}`;
+      return silence("refused", this.place, reason);
     }
     const late = new AbortController();
     const { signal } = late;
@@ -275,6 +330,10 @@ class Worker {
         });
         sending.on("response", resolve).on("error", reject).end(request.body);
       });
+      if (!this.#hear(response)) {
+        response.destroy();
+        throw new Error(STRIPPED);
+      }
       return { body: await read(response, request.reads, renew) };
     } catch (error) {
       const { code, message } = /** @type {NodeJS.ErrnoException} */ (error);
@@ -299,21 +358,33 @@ class Worker {
   }
 
   /** @param {Request} request @param {boolean} isShared @param {AbortSignal} [signal] */
-  #open({ method, path, headers }, isShared, signal) {
+  #open({ method, path, headers, cluster }, isShared, signal) {
     const repeated = path.length <= REPEATED_PATH_BYTES_MAX ? `; target="${path}"` : "";
-    const accept = (headers?.accept ?? "*/*") + repeated;
+    const accept =
+      (headers?.accept ?? "*/*") + repeated + (cluster ? `; cluster="${cluster}"` : "");
     const token = this.#tokenFile?.token;
     const credentials = token ? { authorization: `Bearer ${token}` } : this.#headers;
     const request = this.#transport.request(this.#url, {
       method,
       path: this.#url.pathname.replace(/\/$/, "") + path,
-      headers: { ...credentials, ...headers, accept, "leaseflow-target": path },
+      headers: {
+        ...credentials,
+        ...headers,
+        accept,
+        "leaseflow-target": path,
+        ...(cluster && { "leaseflow-cluster": cluster }),
+      },
       agent: this.#agent,
       signal,
     });
     // What calls share keeps Node alive only while one of them waits for it.
     return isShared ? request.on("socket", (socket) => socket.unref()) : request;
   }
+}
+
+/** @param {string | undefined} cluster @param {string | undefined} other */
+function differ(cluster, other) {
+  return cluster !== undefined && other !== undefined && cluster !== other;
 }
 
 /** @param {string} address @returns {import("node:net").LookupFunction} */

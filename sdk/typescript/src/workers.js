@@ -1,12 +1,14 @@
 // Sending a request to one worker after another, until it has a lasting answer.
 //
 // Every request here can be repeated safely. Once any copy may have arrived,
-// only an outcome settles it: a later refusal speaks for its own copy alone.
+// only an outcome settles it: a later refusal speaks for its own copy alone. So every failure leaves
+// by `failure`, which is told of that doubt.
 
 "use strict";
 
 const { setTimeout: sleep } = require("node:timers/promises");
 const { AddressError, RefusedError, UnknownError } = require("./answers.js");
+const { Home } = require("./home.js");
 const { Routes } = require("./routes.js");
 
 /** How long the first worker gets. It doubles, so that slow work still finishes. */
@@ -38,6 +40,7 @@ class Workers {
   /** Staying with one worker keeps this client's keys together. Clients start apart. */
   #preferred;
   #routes;
+  #home;
   #tokens = TOKENS_AT_REST;
   #driftedMs = performance.now();
   /**
@@ -57,6 +60,7 @@ class Workers {
     this.#all = all;
     this.#preferred = Math.floor(Math.random() * all.length);
     this.#routes = new Routes(all);
+    this.#home = new Home(all);
   }
 
   /**
@@ -77,6 +81,8 @@ class Workers {
     let failures;
     /** @type {any} */
     let body;
+    /** A call in doubt stays with it. @type {string | undefined} */
+    let cluster;
     for (;;) {
       const turn = Math.floor(overloads / OVERLOAD_TRIES);
       const host = this.#all[((routed?.index ?? this.#preferred) + turn) % this.#all.length];
@@ -90,7 +96,16 @@ class Workers {
         /** @type {any} */
         let answer;
         if (!worker) ({ worker, failure: answer } = await host.reach(shift, deadline));
-        if (worker) answer = await worker.attempt(request, patienceMs, deadline);
+        if (worker) {
+          if (!isInDoubt || !cluster) cluster = this.#home.clusterAt(worker);
+          try {
+            answer = await worker.attempt(request, cluster, patienceMs, deadline);
+          } catch (error) {
+            if (!isInDoubt) throw error;
+            throw failure(request, isInDoubt, "unavailable", `a retry failed: ${error}`);
+          }
+          cluster ??= worker.sighting.cluster;
+        }
         if ("isNewId" in request) request.isNewId = false;
         signal?.throwIfAborted();
         if (answer.advice) this.#routes.learn(answer.advice);
@@ -124,12 +139,12 @@ class Workers {
       // Silence does not show that an address is wrong.
       hasMetSilence ||= code === "timeout";
       const hasTriedAll = failures.size === this.#all.length;
-      if (isOutOfTime || (hasTriedAll && !hasMetSilence)) this.#checkAddresses(failures);
-      if (isOutOfTime || !isPassing) {
-        if (!isInDoubt) throw new RefusedError(code, message);
-        const identity = "id" in request && { id: request.id, firstSentMs: request.firstSentMs };
-        throw new UnknownError(code, message, identity || {});
+      // A cluster that has answered before is worth waiting for.
+      const isUnmet = !this.#all.some((it) => it.hasAnswered);
+      if (isUnmet && (isOutOfTime || (hasTriedAll && !hasMetSilence))) {
+        throw failure(request, isInDoubt, "bad_address", unreachable(failures));
       }
+      if (isOutOfTime || !isPassing) throw failure(request, isInDoubt, code, message);
       // A worker that has not been tried is no reason to wait.
       if (!hasTriedAll && !host.hasAnswered) continue;
       await sleep(jitteredMs, undefined, { signal });
@@ -155,14 +170,19 @@ class Workers {
     if (this.#all[this.#preferred] !== host) return;
     this.#preferred = (this.#preferred + 1) % this.#all.length;
   }
+}
 
-  /** A cluster that has answered before is worth waiting for. @param {Map<Host, string>} failures */
-  #checkAddresses(failures) {
-    if (this.#all.some((host) => host.hasAnswered)) return;
-    const advice = "check the address, and that the worker is running";
-    const message = `cannot reach a worker at ${[...failures.values()].join(", or at ")}; ${advice}`;
-    throw new AddressError("bad_address", message);
-  }
+/** @param {Request} request @param {boolean} isInDoubt @param {string} code @param {string} message */
+function failure(request, isInDoubt, code, message) {
+  if (!isInDoubt) return new (code === "bad_address" ? AddressError : RefusedError)(code, message);
+  const identity = "id" in request && { id: request.id, firstSentMs: request.firstSentMs };
+  return new UnknownError(code, message, identity || {});
+}
+
+/** @param {Map<Host, string>} failures */
+function unreachable(failures) {
+  const advice = "check the address, and that the worker is running";
+  return `cannot reach a worker at ${[...failures.values()].join(", or at ")}; ${advice}`;
 }
 
 module.exports = { PASSING_CODES, Workers };

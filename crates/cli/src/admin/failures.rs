@@ -62,7 +62,7 @@ impl Filter {
 }
 
 pub(crate) async fn run(args: Args) -> Result<()> {
-    let (client, mut shown) = (args.remote.connect().await?, HashSet::new());
+    let (client, mut shown) = (args.remote.connect_to_follow().await?, HashSet::new());
     // Whatever failed before this command began is then in some worker's sample.
     tokio::time::sleep(POLL_INTERVAL).await;
     loop {

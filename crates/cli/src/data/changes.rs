@@ -41,7 +41,8 @@ pub(crate) async fn run(
     let prefix = prefix.unwrap_or_default();
     let query =
         FeedQuery { after, since_unix_ms: since, until_unix_ms: until, prefix, share, follow };
-    let (mut out, mut chunks) = (output::stdout()?, remote.connect().await?.changes(query));
+    let (mut out, mut chunks) =
+        (output::stdout()?, remote.connect_to_follow().await?.changes(query));
     while let Some(chunk) = chunks.try_next().await? {
         let mut end = 0;
         let gap = str::from_utf8(&chunk)?.split_inclusive('\n').find_map(|line| {

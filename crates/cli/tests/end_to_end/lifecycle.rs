@@ -238,6 +238,19 @@ async fn a_command_refuses_the_workers_of_two_clusters() {
     let both = Api::new(urls.join(","));
     both.command_with_input(&import, line).fails_saying("different clusters");
     both.command(&["backup", &place.write("backup", "")]).fails_saying("different clusters");
+
+    let [ours, other] = [0, 1].map(|it| Api::new(urls[it].clone()));
+    let greeting = ours.request(reqwest::Method::GET, "/v1/").send().await.unwrap();
+    let id = greeting.headers()["leaseflow-cluster"].to_str().unwrap();
+    for (header, value) in
+        [("leaseflow-cluster", id), ("accept", &format!("*/*; cluster=\"{id}\""))]
+    {
+        for (api, status) in [(&ours, 404), (&other, 503)] {
+            let run =
+                api.request(reqwest::Method::POST, "/v1/workflows/absent").header(header, value);
+            assert_eq!(run.body("{}").send().await.unwrap().status(), status);
+        }
+    }
 }
 
 /// The kernel hangs up on a group that has a paused process, once the shell that began it exits.

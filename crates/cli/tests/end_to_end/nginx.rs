@@ -36,7 +36,7 @@ const NAMES: [&str; 20] = [
 
 /// It passes no `Upgrade`. Under `/tidy` it also decodes paths, merges slashes and resolves dots,
 /// under `/slash` it adds a slash, and under `/bare` it drops the query. Under `/unchunked`
-/// it ends an answer by closing the connection.
+/// it ends an answer by closing the connection. Under `/stripped` it removes both copies of a target.
 struct Nginx {
     process: Child,
     ports: Ports,
@@ -60,6 +60,9 @@ impl Nginx {
                 location /slash/ {{ rewrite ^/slash(/v1/keys/.*) $1/ break; proxy_pass http://workers/; }}
                 location /unchunked/ {{
                   proxy_pass http://workers/; chunked_transfer_encoding off; proxy_buffering off;
+                }}
+                location /stripped/ {{
+                  proxy_pass http://workers/; proxy_set_header Accept ''; proxy_set_header Leaseflow-Target '';
                 }}
                 location ~ ^/bare/(.*) {{ proxy_pass http://workers/$1; }}
               }}
@@ -126,6 +129,7 @@ async fn a_call_that_a_proxy_has_changed_is_refused() {
     for command in [["keys", "b"], ["export", "--prefix=b"]] {
         nginx.at("bare").command(&command).fails_saying("a proxy has changed");
     }
+    nginx.at("stripped").command(&["get", "a"]).fails_saying("removes both Leaseflow-Target");
     let api = nginx.at("slash");
     let read = api.request(Method::GET, "/v1/keys/a").header("leaseflow-target", "/v1/keys/a");
     api.settle(read).await.message(400, "refused", "bad_request");

@@ -9,6 +9,7 @@ mod answers;
 mod archive;
 mod arriving;
 mod batch;
+mod bearings;
 mod call;
 mod dashboard;
 mod denials;
@@ -47,6 +48,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Mutex, watch};
 
+use self::bearings::Bearings;
 use self::fast_path::FastPath;
 use self::hangup::Socket;
 use crate::admin::expired_tokens;
@@ -139,6 +141,12 @@ async fn converse(
         let is_repeatable = repeats::is_repeatable(&request);
         let mut routers = routers.clone();
         let routes = routers.borrow_and_update();
+        if let Some(refusal) = bearings::refusal(&request, &routes.shell) {
+            return Either::Left(ok(uncached(refusal)));
+        }
+        // The answer to a run is as the fast path's.
+        let bearings =
+            (!direct::takes(&request)).then(|| Bearings::of(&request, &routes.shell)).flatten();
         let attempt = denials::Attempt::of(&request, &routes.shell);
         let call = if !direct::takes(&request) {
             request.extensions_mut().insert(socket);
@@ -156,6 +164,7 @@ async fn converse(
         let call = afresh::unless_replaced(call, routers);
         Either::Right(call.map_ok(move |response| {
             attempt.inspect(|attempt| attempt.handle_answer(response.status(), &connection));
+            let response = Bearings::mark(bearings, response);
             uncached(invite_retry(answers::bounded(response, &backlog, connection), is_repeatable))
         }))
     });

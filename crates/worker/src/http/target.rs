@@ -10,6 +10,7 @@
 //!
 //! A parameter that a call would not heed is refused, unless the header shows that a proxy added it.
 
+use std::borrow::Cow;
 use std::collections::HashSet;
 
 use axum::http::header::ACCEPT;
@@ -47,9 +48,7 @@ pub(super) struct Unheeded(pub Problem);
 
 pub(super) fn resolve<B>(request: &mut Request<B>) -> Result<(), Problem> {
     let (path, query) = (request.uri().path(), request.uri().query().unwrap_or_default());
-    let sent = request.headers().get(TARGET_HEADER);
-    let sent = sent.map(|sent| String::from_utf8_lossy(sent.as_bytes()));
-    let sent = sent.or_else(|| target_in_accept(request.headers()).map(Into::into));
+    let sent = repeated(request.headers(), TARGET_HEADER, "target=");
     let mut own_query = query;
     if let Some(sent) = &sent {
         check_is_unchanged(sent, request.uri())?;
@@ -72,9 +71,21 @@ pub(super) fn resolve<B>(request: &mut Request<B>) -> Result<(), Problem> {
     Ok(())
 }
 
-fn target_in_accept(headers: &HeaderMap) -> Option<&str> {
-    let (_, rest) = headers.get(ACCEPT)?.to_str().ok()?.split_once("target=\"")?;
-    Some(rest.split_once('"')?.0)
+/// What a client has said in `header`, or else in `Accept`, in quotes after `parameter`.
+pub(super) fn repeated<'a>(
+    headers: &'a HeaderMap,
+    header: &str,
+    parameter: &str,
+) -> Option<Cow<'a, str>> {
+    if let Some(sent) = headers.get(header) {
+        return Some(String::from_utf8_lossy(sent.as_bytes()));
+    }
+    // Quoted texts and what is between them take turns.
+    let mut pieces = headers.get(ACCEPT)?.to_str().ok()?.split('"');
+    while !pieces.next()?.ends_with(parameter) {
+        pieces.next()?;
+    }
+    pieces.next().map(Into::into)
 }
 
 /// `None` if the call's handler checks them.
@@ -196,6 +207,16 @@ mod tests {
     fn a_changed_name_is_refused_even_if_accept_was_replaced_too() {
         let mut request = Request::get("/v1/keys/bo").header(ACCEPT, "*/*").body(()).unwrap();
         assert!(resolve(&mut request).is_err(), "known issue: another key is read");
+    }
+
+    #[test]
+    fn the_end_of_a_target_does_not_pass_for_a_cluster() {
+        let cluster_in = |accept: &'static str| {
+            let headers = HeaderMap::from_iter([(ACCEPT, accept.parse().unwrap())]);
+            repeated(&headers, "leaseflow-cluster", "cluster=").map(Cow::into_owned)
+        };
+        assert_eq!(cluster_in(r#"*/*; target="/v1/keys?cluster="; cluster="7""#).unwrap(), "7");
+        assert_eq!(cluster_in(r#"*/*; target="/v1/keys?cluster=", a/b; c="d""#), None);
     }
 
     #[test]

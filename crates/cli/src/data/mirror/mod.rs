@@ -58,7 +58,7 @@ pub(crate) async fn run(Args { database, mut prefixes, schema, once, remote }: A
     prefixes.sort();
     prefixes.dedup_by(|longer, shorter| longer.starts_with(&**shorter));
     anyhow::ensure!(prefixes.len() <= PREFIXES_MAX, "give at most {PREFIXES_MAX} prefixes");
-    let client = remote.connect().await?;
+    let client = remote.connect_to_follow().await?;
     let (mut has_opened, mut has_committed, mut failing_since) = (false, false, None);
     loop {
         let error = match Tables::open(&database, &schema, &prefixes).await {

@@ -11,7 +11,7 @@ use serde_json::json;
 use tokio::time::sleep;
 
 use super::Secured;
-use crate::harness::{PATIENCE, Place, eventually};
+use crate::harness::{PATIENCE, Place, WORKFLOWS, eventually};
 
 /// Raises `count` from several tasks until `meanwhile` ends. No call may fail, or count twice.
 pub(super) async fn under_load(
@@ -86,6 +86,37 @@ async fn a_token_ends_on_open_connections_and_streams_and_says_when() {
         async || (!test.operate(&["tokens", "list"]).succeeds().contains("brief")).then_some(());
     eventually("the token to leave the list", is_dropped).await;
     check().await;
+}
+
+#[tokio::test]
+async fn a_change_whose_token_is_replaced_while_it_waits_is_seen_through() {
+    let test = Secured::start().await;
+    let (admin, behind) = (test.admin(), test.cluster.node("worker-2").unwrap());
+    let view =
+        async || admin.call(Method::GET, "/v1/status?current=true").await.body["view"].take();
+    let ca = test.credentials(None).ca.unwrap();
+    let ca = ca.to_str().unwrap();
+    let changes: [&[&str]; 3] =
+        [&["deploy", WORKFLOWS], &["rollback", "1"], &["id-window", "24h", "--yes"]];
+    for (turn, change) in changes.into_iter().enumerate() {
+        let [old, new] = ["old", "new"].map(|it| test.token(&format!("{it}-{turn}"), "admin"));
+        test.replace("token", &old);
+        let before = view().await;
+        // The change waits for this worker.
+        behind.pause().unwrap();
+        let arguments = [change, &["--token-file=token", "--ca", ca]].concat();
+        let running = test.api("worker-0", None).spawn(&test.place.path(""), &arguments);
+        let is_stored = async || {
+            let now = view().await;
+            ["deployment", "id_window"].iter().any(|it| now[it] != before[it]).then_some(())
+        };
+        eventually("the change to be stored", is_stored).await;
+        test.replace("token", &new);
+        admin.call(Method::DELETE, &format!("/v1/tokens/old-{turn}")).await;
+        behind.resume().unwrap();
+        running.finished().await.succeeds();
+    }
+    assert_eq!(view().await["deployment"], 3);
 }
 
 #[tokio::test]

@@ -132,7 +132,7 @@ final class Call {
     Worker picked = host.pick(shift);
     worker = routed != null && turn == 0 ? routed.worker() : picked;
     if (worker != null) {
-      return worker.attempt(request, patienceMs, deadlineMs, this::mayLeave);
+      return attempt();
     }
     return host.reach(shift, deadlineMs)
         .thenCompose(
@@ -140,8 +140,20 @@ final class Call {
               worker = reached.worker();
               return worker == null
                   ? CompletableFuture.completedFuture(reached.failure())
-                  : worker.attempt(request, patienceMs, deadlineMs, this::mayLeave);
+                  : attempt();
             });
+  }
+
+  /** A call in doubt stays with its cluster. */
+  private CompletableFuture<Answer> attempt() {
+    if (!isInDoubt() || request.cluster().isEmpty()) {
+      request = request.to(cluster.home.clusterAt(worker));
+    }
+    return worker.attempt(request, patienceMs, deadlineMs, this::mayLeave);
+  }
+
+  private synchronized boolean isInDoubt() {
+    return copiesInDoubt > 0;
   }
 
   private synchronized boolean mayLeave() {
@@ -160,6 +172,9 @@ final class Call {
     account(given);
     last = given;
     request = request.again();
+    if (worker != null && request.cluster().isEmpty()) {
+      request = request.to(worker.sighting.cluster);
+    }
     if (given.advice != null) {
       cluster.routes.learn(given.advice);
     }
@@ -212,7 +227,7 @@ final class Call {
               + "; check the address, and that the worker is running");
     } else if (isOutOfTime) {
       fail(last.code, last.message);
-    } else if (!hasTriedAll && !host.hasAnswered) {
+    } else if (!hasTriedAll && !host.hasAnswered()) {
       // A worker that has not been tried is no reason to wait.
       Time.after(0, this::step);
     } else {

@@ -11,6 +11,7 @@ import javax.net.ssl.SSLContext;
 final class Cluster {
   final List<Host> hosts;
   final Routes routes;
+  final Home home;
   final RetryBudget budget = new RetryBudget();
   final Codec codec;
   final long timeoutMs;
@@ -43,6 +44,7 @@ final class Cluster {
             .map(url -> new Host(new Worker(url, tls, config, file), config.nameServer))
             .toList();
     routes = new Routes(hosts);
+    home = new Home(hosts);
     codec = config.codec;
     timeoutMs = config.timeout.toMillis();
     preferred = new AtomicInteger(ThreadLocalRandom.current().nextInt(hosts.size()));
@@ -72,7 +74,7 @@ final class Cluster {
 
   /** Whether the cluster is known to be there, and so is worth waiting for. */
   boolean hasAnswered() {
-    return hosts.stream().anyMatch(host -> host.hasAnswered);
+    return hosts.stream().anyMatch(Host::hasAnswered);
   }
 
   /** Whether a loop should wait and go on after this. */

@@ -33,6 +33,9 @@ final class Connection {
   /** The one that opened it, which it keeps. */
   final String token;
 
+  /** Its worker's. It is set before the connection is shared. */
+  String cluster = "";
+
   private final Link link;
   private final Map<Long, CompletableFuture<Answer>> waiting = new ConcurrentHashMap<>();
   private volatile boolean isOpen = true;
@@ -48,8 +51,8 @@ final class Connection {
   }
 
   /** Blocks for the timeout at most. */
-  static Connection open(Link.Target target, String token, int timeoutMs) throws IOException {
-    Link link = new Link(target);
+  static Connection open(Links links, String token, int timeoutMs) throws IOException {
+    Link link = new Link(links.target);
     Connection connection = new Connection(link, token);
     ScheduledFuture<?> limit =
         Time.after(timeoutMs, () -> connection.close(new TimeoutException()));
@@ -61,6 +64,8 @@ final class Connection {
       if (head.status() != 101 || !head.get("upgrade").equals(Frames.UPGRADE)) {
         throw new IOException("it did not switch protocols");
       }
+      links.sighting.hear(head);
+      connection.cluster = head.cluster();
       Time.daemon("reader", () -> connection.read(link.in)).start();
       Time.daemon("writer", () -> connection.write(link.out)).start();
       return connection;

@@ -95,6 +95,10 @@ final class Exchange {
     if (request.id() != null && request.id().firstSent() != null) {
       headers.put("Leaseflow-First-Sent", Long.toString(request.id().firstSent().toEpochMilli()));
     }
+    if (!request.cluster().isEmpty()) {
+      headers.put("Leaseflow-Cluster", request.cluster());
+      headers.merge("Accept", "; cluster=\"" + request.cluster() + "\"", String::concat);
+    }
     headers.values().removeIf(Objects::isNull);
     return headers;
   }
@@ -123,6 +127,7 @@ final class Exchange {
       }
       Link.Head head =
           link.ask(verb.method, target, spell(target, token, request, endMs), request.body());
+      links.sighting.hear(head);
       boolean hasLines = head.get("content-type").startsWith("application/jsonl");
       if (verb == Verb.CHANGES && head.status() == 200 && hasLines) {
         feed(link, link.body(head));

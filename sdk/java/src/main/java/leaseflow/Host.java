@@ -35,8 +35,6 @@ final class Host {
   /** A worker that has answered, or else why none has. */
   record Reached(Worker worker, Answer failure) {}
 
-  volatile boolean hasAnswered;
-
   private final Worker named;
   private final NameServer nameServer;
 
@@ -44,6 +42,7 @@ final class Host {
   private final List<Worker> workers = new ArrayList<>();
   private final Set<Worker> gone = new HashSet<>();
   private long lookedUpMs = Long.MIN_VALUE / 2;
+  private List<InetAddress> lastFound = List.of();
   private boolean isClosed;
 
   /** One that is under way. It gives any failure. */
@@ -57,11 +56,20 @@ final class Host {
     }
   }
 
+  /** Whether any of its addresses ever has. */
+  boolean hasAnswered() {
+    return named.hasUrlAnswered.get();
+  }
+
+  synchronized List<Worker> workers() {
+    return List.copyOf(workers);
+  }
+
   /** The worker that is {@code shift} after the preferred one, or null if it has not answered. */
   synchronized Worker pick(int shift) {
     lookUpAfter(LOOKUP_INTERVAL_MS);
     Worker worker = workers.isEmpty() ? null : workers.get(shift % workers.size());
-    return worker != null && worker.hasAnswered ? worker : null;
+    return worker != null && worker.sighting.hasAnswered ? worker : null;
   }
 
   /** Greets one address after another from there, until one answers or none will. */
@@ -87,9 +95,8 @@ final class Host {
         Worker worker = workers.get(index);
         boolean isNext = next == null && !asked.containsKey(worker);
         next = isNext ? worker : next;
-        if (worker.hasAnswered && (isNext || asked.containsKey(worker))) {
-          hasAnswered = true;
-          Collections.rotate(workers, workers.get(0).hasAnswered ? 0 : -index);
+        if (worker.sighting.hasAnswered && (isNext || asked.containsKey(worker))) {
+          Collections.rotate(workers, workers.get(0).sighting.hasAnswered ? 0 : -index);
           return CompletableFuture.completedFuture(new Reached(worker, null));
         }
       }
@@ -138,7 +145,7 @@ final class Host {
     lookUpAfter(LOOKUP_INTERVAL_MS);
     var found = workers.stream().filter(it -> url.equals(it.url) || url.equals(it.ipUrl)).toList();
     return found.stream()
-        .filter(it -> it.hasAnswered)
+        .filter(it -> it.sighting.hasAnswered)
         .findFirst()
         .orElseGet(() -> found.isEmpty() ? null : found.get(randomBelow(found.size())));
   }
@@ -160,7 +167,7 @@ final class Host {
     }
     long ageMs = Time.nowMs() - lookedUpMs;
     if (ageMs > Links.IDLE_MS_MAX) {
-      // After so long a rest, they may be another cluster's.
+      // After so long a rest the name may have moved, so calls wait to hear.
       adopt(List.of());
     }
     if (ageMs >= intervalMs || workers.isEmpty()) {
@@ -177,8 +184,9 @@ final class Host {
       failure = named.silence(e, false);
     }
     synchronized (this) {
-      if (found != null && !isClosed) {
-        adopt(found);
+      lastFound = found == null ? lastFound : found;
+      if (!isClosed) {
+        adopt(lastFound);
       }
       lookup = null;
       lookedUpMs = Time.nowMs();

@@ -41,6 +41,11 @@ final class Link {
     String get(String name) {
       return headers.getOrDefault(name, "").toLowerCase(Locale.ROOT);
     }
+
+    /** The id of the worker's cluster. It is empty if that does not say. */
+    String cluster() {
+      return headers.getOrDefault("leaseflow-cluster", "");
+    }
   }
 
   /** Beneath any TLS, whose own closing could block. */

@@ -10,6 +10,7 @@ import java.util.Map;
  * @param subject the workflow, the key, the id's name, the topic or a URL's query
  * @param seen the digest of the last result that a watch was given
  * @param isNewId the id was made up for this call, and no copy has been sent
+ * @param cluster the only one that may take it. It is empty if that is not known.
  */
 record Request(
     Verb verb,
@@ -18,7 +19,19 @@ record Request(
     Id id,
     String traceparent,
     String seen,
-    boolean isNewId) {
+    boolean isNewId,
+    String cluster) {
+  Request(
+      Verb verb,
+      String subject,
+      byte[] body,
+      Id id,
+      String traceparent,
+      String seen,
+      boolean isNewId) {
+    this(verb, subject, body, id, traceparent, seen, isNewId, "");
+  }
+
   static Request of(Verb verb, String subject) {
     return of(verb, subject, null);
   }
@@ -44,6 +57,10 @@ record Request(
 
   /** As it must be once a copy has been sent. */
   Request again() {
-    return isNewId ? new Request(verb, subject, body, id, traceparent, seen, false) : this;
+    return isNewId ? new Request(verb, subject, body, id, traceparent, seen, false, cluster) : this;
+  }
+
+  Request to(String only) {
+    return new Request(verb, subject, body, id, traceparent, seen, isNewId, only);
   }
 }

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLContext;
 
@@ -39,7 +40,10 @@ final class Worker {
   final InetAddress ip;
 
   final String ipUrl;
-  volatile boolean hasAnswered;
+  final Sighting sighting;
+
+  /** The workers behind one URL share it. */
+  final AtomicBoolean hasUrlAnswered;
 
   /** When it last failed a request. Routes from before then are void. */
   volatile long failedMs = -1;
@@ -72,6 +76,8 @@ final class Worker {
     ipUrl = Routes.spelledAsHere(url);
     place = url;
     links = new Links(new Link.Target(parsed, ip, tls));
+    sighting = links.sighting;
+    hasUrlAnswered = new AtomicBoolean();
     // Only a secured worker takes a token, so one sent in the clear could only be stolen.
     fixedToken = url.startsWith("https:") ? config.token : "";
     tokenFile = url.startsWith("https:") ? file : null;
@@ -90,6 +96,8 @@ final class Worker {
     ipUrl = target.url().getScheme() + "://" + host + rest;
     place = url + " (" + spelled + ")";
     links = new Links(new Link.Target(target.url(), ip, target.tls()));
+    sighting = links.sighting;
+    hasUrlAnswered = named.hasUrlAnswered;
     fixedToken = named.fixedToken;
     tokenFile = named.tokenFile;
     isBatching = named.isBatching;
@@ -163,11 +171,20 @@ final class Worker {
 
   private CompletableFuture<Answer> send(
       Request request, Connection batched, long endMs, long latestEndMs, BooleanSupplier mayLeave) {
+    boolean isBatched =
+        batched != null && batched.isOpen() && !Sighting.differ(request.cluster(), batched.cluster);
+    String theirs = sighting.cluster;
+    if (!isBatched && Sighting.differ(request.cluster(), theirs)) {
+      // That may have changed.
+      var unused = greet();
+      String reason = "it is of cluster " + theirs + ", and this call is for " + request.cluster();
+      return CompletableFuture.completedFuture(silence(new IOException(reason), false));
+    }
     long nowMs = Time.nowMs();
     if (endMs <= nowMs || !mayLeave.getAsBoolean()) {
       return CompletableFuture.completedFuture(silence(new TimeoutException(), false));
     }
-    CompletableFuture<Answer> call = batched == null ? null : batched.call(request, endMs - nowMs);
+    CompletableFuture<Answer> call = isBatched ? batched.call(request, endMs - nowMs) : null;
     if (call != null) {
       return call.exceptionally(failure -> silence(cause(failure), true));
     }
@@ -190,9 +207,11 @@ final class Worker {
               .handle(
                   (answer, failure) -> {
                     if (failure == null && answer.status.equals("refused")) {
-                      hasAnswered = true;
+                      sighting.renew();
+                      noteAnswer();
                       return null;
                     }
+                    sighting.miss();
                     Answer reason =
                         silence(
                             failure == null
@@ -206,6 +225,11 @@ final class Worker {
                   });
     }
     return greeting;
+  }
+
+  private void noteAnswer() {
+    hasUrlAnswered.set(true);
+    sighting.hasAnswered = true;
   }
 
   /** It closes a connection whose token has been replaced. */
@@ -231,11 +255,11 @@ final class Worker {
 
   private void upgrade() {
     try {
-      Connection opened = Connection.open(links.target, token(), GREETING_MS);
+      Connection opened = Connection.open(links, token(), GREETING_MS);
       boolean isLate;
       synchronized (this) {
         retryMs = 0;
-        hasAnswered = true;
+        noteAnswer();
         connection = opened;
         isLate = isClosed;
       }

@@ -1,0 +1,117 @@
+// Which cluster a client talks to.
+//
+// Two clusters know nothing of each other's ids, so one id would run in both. A client keeps to the
+// first cluster that it calls, and follows its URLs to another only once no address can be its own
+// cluster's. A call that is in doubt never follows.
+
+package leaseflow
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// An address that is silent for less may only be restarting.
+	sightingSilenceMax = 30 * time.Second
+	// A balancer may have both clusters behind one address.
+	sightingChangeMax = time.Second
+)
+
+// clusterID is empty while it is not known.
+type clusterID struct{ atomic.Pointer[string] }
+
+func (c *clusterID) get() string {
+	if id := c.Load(); id != nil {
+		return *id
+	}
+	return ""
+}
+
+func differ(cluster, other string) bool {
+	return cluster != other && cluster != "" && other != ""
+}
+
+// sighting is what one address has said of its cluster.
+type sighting struct {
+	cluster clusterID
+
+	mutex    sync.Mutex
+	isClosed bool
+	// until is when it stops counting as its cluster's. It is zero while that is never.
+	until       time.Time
+	former      string
+	formerUntil time.Time
+}
+
+func (s *sighting) hear(cluster string, isClosed bool) {
+	s.mutex.Lock()
+	if last := s.cluster.get(); differ(last, cluster) {
+		s.former, s.formerUntil = last, s.within(sightingChangeMax)
+	}
+	s.cluster.Store(&cluster)
+	s.isClosed = isClosed
+	s.mutex.Unlock()
+	s.renew()
+}
+
+// renew notes the answer to a greeting. An older worker names its cluster only in an upgrade.
+func (s *sighting) renew() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.until = (time.Time{}); s.isClosed || s.cluster.get() == "" {
+		s.until = time.Now()
+	}
+}
+
+// miss notes that a greeting has had no answer.
+func (s *sighting) miss() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.until = s.within(sightingSilenceMax); s.cluster.get() == "" {
+		s.until = time.Now()
+	}
+}
+
+// within gives until, or the end of that time if it is sooner. It needs the mutex.
+func (s *sighting) within(longest time.Duration) time.Time {
+	if end := time.Now().Add(longest); s.until.IsZero() || end.Before(s.until) {
+		return end
+	}
+	return s.until
+}
+
+// mayServe is true of any cluster for an address that has never been asked.
+func (s *sighting) mayServe(cluster string) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	return s.former == cluster && now.Before(s.formerUntil) ||
+		!differ(s.cluster.get(), cluster) && (s.until.IsZero() || now.Before(s.until))
+}
+
+// clusterAt gives the cluster for a call that is not in doubt, and has come to w.
+func (c *Client) clusterAt(w *worker) string {
+	own, theirs := c.home.Load(), w.sighting.cluster.Load()
+	if theirs == nil || own != nil && *own == *theirs {
+		return c.home.get()
+	}
+	if own != nil {
+		remains := false
+		for _, h := range c.hosts {
+			for _, it := range h.all() {
+				if it.sighting.mayServe(*own) {
+					// A later attempt goes by what it says.
+					it.greet()
+					remains = true
+				}
+			}
+		}
+		if remains {
+			return *own
+		}
+	}
+	c.home.CompareAndSwap(own, theirs)
+	return c.home.get()
+}

@@ -1,0 +1,65 @@
+package leaseflow;
+
+import java.io.IOException;
+
+/** What one address has said of its cluster. An id that is not known is empty. */
+final class Sighting {
+  /** An address that is silent for less may only be restarting. */
+  private static final long SILENCE_MS_MAX = 30_000;
+
+  /** A balancer may have both clusters behind one address. */
+  private static final long CHANGE_MS_MAX = 1000;
+
+  volatile String cluster = "";
+
+  /** Whether it may be sent calls. Otherwise it is greeted first. */
+  volatile boolean hasAnswered;
+
+  // These are guarded by this.
+  private boolean isClosed;
+  private long untilMs = Long.MAX_VALUE;
+  private String former = "";
+  private long formerUntilMs;
+
+  static boolean differ(String cluster, String other) {
+    return !cluster.equals(other) && !cluster.isEmpty() && !other.isEmpty();
+  }
+
+  /** Notes what an answer says. It throws if the request came to the worker without its target. */
+  synchronized void hear(Link.Head head) throws IOException {
+    if (head.get("leaseflow-target").equals("missing")) {
+      hasAnswered = false;
+      throw new IOException(
+          "a proxy there removes both Leaseflow-Target and Accept, so a changed name would go"
+              + " unnoticed; have it pass one");
+    }
+    String theirs = head.cluster();
+    if (differ(cluster, theirs)) {
+      former = cluster;
+      formerUntilMs = Math.min(untilMs, Time.nowMs() + CHANGE_MS_MAX);
+    }
+    if (!theirs.isEmpty()) {
+      cluster = theirs;
+      isClosed = !head.get("leaseflow-closed").isEmpty();
+      renew();
+    }
+  }
+
+  /** It has answered a greeting. An older worker names its cluster only in an upgrade. */
+  synchronized void renew() {
+    untilMs = cluster.isEmpty() || isClosed ? Long.MIN_VALUE : Long.MAX_VALUE;
+  }
+
+  /** It has not answered a greeting. */
+  synchronized void miss() {
+    hasAnswered = false;
+    untilMs = Math.min(untilMs, cluster.isEmpty() ? Long.MIN_VALUE : Time.nowMs() + SILENCE_MS_MAX);
+  }
+
+  /** An address that has never been asked may serve any. */
+  synchronized boolean mayServe(String wanted) {
+    long nowMs = Time.nowMs();
+    return (former.equals(wanted) && nowMs < formerUntilMs)
+        || (!differ(cluster, wanted) && nowMs < untilMs);
+  }
+}

@@ -1,0 +1,73 @@
+"""Which cluster a client talks to.
+
+Two clusters know nothing of each other's ids, so one id would run in both. A client keeps to the
+first cluster that it calls, and follows its URLs to another only once no address can be its own
+cluster's. A call that is in doubt never follows.
+"""
+
+import math
+from time import monotonic
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from ._host import Host
+    from ._worker import Worker
+
+# An address that is silent for less may only be restarting.
+SILENCE_MAX_S = 30.0
+# A balancer may have both clusters behind one address.
+CHANGE_MAX_S = 1.0
+
+
+class Sighting:
+    """What one address has said of its cluster. An id that is not known is empty."""
+
+    def __init__(self) -> None:
+        self.cluster = self._former = ""
+        self._is_closed = False
+        self._until, self._former_until = math.inf, -math.inf
+
+    def hear(self, cluster: str, is_closed: bool) -> None:
+        if self.cluster and cluster != self.cluster:
+            self._former = self.cluster
+            self._former_until = min(self._until, monotonic() + CHANGE_MAX_S)
+        self.cluster, self._is_closed = cluster, is_closed
+        self.renew()
+
+    def renew(self) -> None:
+        """It has answered a greeting. An older worker names its cluster only in an upgrade."""
+        self._until = math.inf if self.cluster and not self._is_closed else -math.inf
+
+    def miss(self) -> None:
+        """It has not answered a greeting."""
+        self._until = min(self._until, monotonic() + SILENCE_MAX_S if self.cluster else -math.inf)
+
+    def may_serve(self, cluster: str) -> bool:
+        """An address that has never been asked may serve any."""
+        if self._former == cluster and monotonic() < self._former_until:
+            return True
+        return self.cluster in ("", cluster) and monotonic() < self._until
+
+
+class Home:
+    def __init__(self, hosts: "list[Host]", cluster: str = "") -> None:
+        self.cluster = cluster
+        self._hosts = hosts
+
+    def cluster_at(self, worker: "Worker") -> str:
+        """The cluster for a call that is not in doubt, and has come to `worker`."""
+        theirs = worker.sighting.cluster
+        if differ(self.cluster, theirs):
+            known = [it for host in self._hosts for it in host.workers]
+            remaining = [it for it in known if it.sighting.may_serve(self.cluster)]
+            if remaining or any(host.is_unexplored for host in self._hosts):
+                # A later attempt goes by what they say.
+                for it in remaining:
+                    it.greet()
+                return self.cluster
+        self.cluster = theirs or self.cluster
+        return self.cluster
+
+
+def differ(cluster: str, other: str) -> bool:
+    return cluster != other and bool(cluster and other)
