@@ -3,6 +3,7 @@
 Run as a program, it is that kubectl. It keeps its state in the folder that $CLUSTER names.
 """
 
+import hashlib
 import json
 import os
 import shutil
@@ -27,6 +28,10 @@ def until(is_so: Callable[[], bool], timeout_s: float = PATIENCE_S) -> bool:
             return False
         time.sleep(0.1)
     return True
+
+
+def revision_of(spec: Object) -> str:
+    return hashlib.sha256(json.dumps(spec).encode()).hexdigest()
 
 
 class Cluster:
@@ -93,7 +98,7 @@ class Cluster:
         for container in spec.get("initContainers", []):
             assert self.launch(pod, container).wait() == 0
         (self.folder / pod / "pid").write_text(str(self.launch(pod, spec["containers"][0]).pid))
-        (self.folder / pod / "revision").write_text(json.dumps(spec))
+        (self.folder / pod / "revision").write_text(revision_of(spec))
 
     def pid(self, pod: str) -> int:
         return int((self.folder / pod / "pid").read_text())
@@ -131,15 +136,16 @@ class Cluster:
             case ["get", _, "--output=jsonpath={.metadata.generation}"]:
                 print(1)
             case ["get", _, "--output=jsonpath={.status.updateRevision}"]:
-                print(json.dumps(self.spec("leaseflow-store-0")))
-            case ["get", pod, "--output=jsonpath={.metadata.labels.controller-revision-hash}"]:
-                print((self.folder / pod.removeprefix("pod/") / "revision").read_text())
-            case ["wait", "--for=create" | "--for=jsonpath={.status.observedGeneration}=1", *_]:
+                print(revision_of(self.spec("leaseflow-store-0")))
+            case ["get", "pods", *_]:
+                for pod in (it.name for it in self.folder.glob("leaseflow-store-*")):
+                    revision = (self.folder / pod / "revision").read_text()
+                    print(f"{pod},{revision},,{self.is_ready(pod)},,{self.pid(pod)}")
+            case ["wait", "--for=jsonpath={.status.observedGeneration}=1", *_]:
                 pass
-            case ["wait", "--for=condition=Ready", timeout, "pod", *pods]:
-                timeout_s = float(timeout.removeprefix("--timeout=").removesuffix("s"))
-                return until(lambda: all(map(self.is_ready, pods)), timeout_s)
-            case ["delete", "pod", pod]:
+            case ["create", "--raw", path, "--filename=-"]:
+                pod = json.load(sys.stdin)["metadata"]["name"]
+                assert path.endswith(f"/pods/{pod}/eviction")
                 self.stop(pod)
                 self.start(pod)
             case _:

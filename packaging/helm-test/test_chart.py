@@ -69,6 +69,25 @@ def test_a_cluster_id_that_yaml_has_made_a_number_is_refused():
         run(HELM, "template", "a", ROOT / "packaging/helm", NEEDED[1], "--set=clusterId=1234")
 
 
+def test_no_number_in_the_values_is_written_as_another(tmp_path):
+    values = tmp_path / "values.yaml"
+    template = [HELM, "template", "a", ROOT / "packaging/helm", *NEEDED, "--values", values]
+    values.write_text("store: {env: {LEASEFLOW_CACHE_MIB: 1048576}}")
+    assert 'value: "1048576"' in run(*template)
+    values.write_text("image: {tag: 20270110}")
+    with pytest.raises(AssertionError, match="image.tag in quotes"):
+        run(*template)
+
+
+def test_every_container_has_the_resources_that_a_quota_asks_for():
+    for pod in (
+        it["spec"]["template"]["spec"] for it in render() if "template" in it.get("spec", {})
+    ):
+        for container in pod["containers"] + pod.get("initContainers", []):
+            assert {"cpu", "memory"} <= set(container["resources"]["requests"])
+            assert "memory" in container["resources"]["limits"]
+
+
 def said(container, folder, **env):
     """What a container would run."""
     script = container["args"][0].replace("exec ", 'echo "${LEASEFLOW_ZONE-none}" ')
@@ -199,6 +218,10 @@ def test_an_upgrade_under_load_loses_no_payment_and_restarts_no_node_while_one_i
         try:
             assert upgrade(cluster) == (True, 0)
             change = "store.env.LEASEFLOW_CACHE_MIB=256"
+            # It has the change already, or the job would begin by replacing it.
+            cluster.apply(render(change))
+            cluster.stop(STORES[2], signal.SIGKILL)
+            cluster.start(STORES[2])
             cluster.stop(STORES[2], signal.SIGKILL)
             assert upgrade(cluster, change, "restart.timeout=3s") == (False, 0)
             cluster.start(STORES[2])

@@ -12,9 +12,10 @@ store:
   replicas: 3
   # How many nodes the store was created on. It stays as it is when nodes are added.
   founders: 3
-  # The indexes of nodes that `leaseflow stores` has replaced or removed. No restart waits for those.
+  # The indexes of nodes that `leaseflow stores` has replaced or removed. No restart or drain waits for those.
   removed: []
   # Fast disks that honour fsync, with volumeBindingMode: WaitForFirstConsumer.
+  # No upgrade can change these two. See docs/operations/containers.md for how volumes grow.
   storageClassName: ""
   storage: 100Gi
   # No limit on CPU, since a throttled leader delays every commit.
@@ -50,10 +51,13 @@ archive:
 restart:
   # It needs sh, and a kubectl within one minor version of your cluster.
   image: docker.io/alpine/kubectl:1.35.0
-  # How long it waits for all nodes to be ready, each time.
+  # How long it waits for the nodes to be ready, each time, in whole h, m and s.
   timeout: 10m
   # A new pod has a new address, and cached names must expire.
   pauseSeconds: 30
+  resources:
+    requests: { cpu: 50m, memory: 256Mi }
+    limits: { memory: 256Mi }
 
 # For the Prometheus Operator, and for Grafana's sidecar.
 monitoring:

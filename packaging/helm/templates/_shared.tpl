@@ -1,4 +1,18 @@
+{{/* The pods of the store nodes that have not been replaced or removed, as JSON. */}}
+{{- define "leaseflow.members" -}}
+{{- $pods := list -}}
+{{- range until (int .Values.store.replicas) -}}
+{{- if not (has (toString .) (toStrings $.Values.store.removed)) -}}
+{{- $pods = append $pods (printf "leaseflow-store-%d" .) -}}
+{{- end -}}
+{{- end -}}
+{{ toJson $pods }}
+{{- end }}
+
 {{- define "leaseflow.image" -}}
+{{- if not (kindIs "string" (.Values.image.tag | default "")) -}}
+{{- fail "put image.tag in quotes, or use --set-string, since a number may be written as another" -}}
+{{- end -}}
 {{ required "set image.repository to where you pushed the image" .Values.image.repository }}:{{ .Values.image.tag | default .Chart.AppVersion }}
 {{- end }}
 
@@ -21,7 +35,7 @@
   valueFrom:
     fieldRef: { fieldPath: "metadata.labels['topology.kubernetes.io/zone']" }
 {{- range $name, $value := (last .).env }}
-- { name: {{ $name }}, value: {{ quote $value }} }
+- { name: {{ $name }}, value: {{ ternary (toJson $value) $value (kindIs "float64" $value) | quote }} }
 {{- end }}
 {{- end }}
 

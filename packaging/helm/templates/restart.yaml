@@ -1,9 +1,4 @@
-{{- $pods := list }}
-{{- range until (int .Values.store.replicas) }}
-{{- if not (has (toString .) (toStrings $.Values.store.removed)) }}
-{{- $pods = append $pods (printf "leaseflow-store-%d" .) }}
-{{- end }}
-{{- end }}
+{{- $pods := include "leaseflow.members" . | fromJsonArray }}
 apiVersion: v1
 kind: ServiceAccount
 metadata:
@@ -15,7 +10,9 @@ metadata:
   name: leaseflow-restart
 rules:
   - { apiGroups: [apps], resources: [statefulsets], resourceNames: [leaseflow-store], verbs: [get, list, watch] }
-  - { apiGroups: [""], resources: [pods], resourceNames: {{ toJson $pods }}, verbs: [get, list, watch, delete] }
+  - { apiGroups: [""], resources: [pods], verbs: [list] }
+  - { apiGroups: [""], resources: [pods], resourceNames: {{ toJson $pods }}, verbs: [get, delete] }
+  - { apiGroups: [""], resources: [pods/eviction], resourceNames: {{ toJson $pods }}, verbs: [create] }
 ---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: RoleBinding
@@ -48,8 +45,10 @@ spec:
           command: [sh, -c, {{ .Files.Get "files/restart.sh" | toJson }}]
           env:
             - { name: PODS, value: {{ join " " $pods | quote }} }
+            - { name: NAMESPACE, value: {{ quote .Release.Namespace }} }
             - { name: TIMEOUT, value: {{ quote .Values.restart.timeout }} }
             - { name: PAUSE_SECONDS, value: {{ quote .Values.restart.pauseSeconds }} }
+          resources: {{ toJson .Values.restart.resources }}
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true

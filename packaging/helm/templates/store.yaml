@@ -16,9 +16,13 @@ kind: PodDisruptionBudget
 metadata:
   name: leaseflow-store
 spec:
-  maxUnavailable: 1
+  # A node that has been replaced stays in the StatefulSet, and must not use the budget up.
+  {{- $members := include "leaseflow.members" . | fromJsonArray }}
+  minAvailable: {{ sub (len $members) 1 }}
   selector:
     matchLabels: { app.kubernetes.io/name: leaseflow, app.kubernetes.io/component: store }
+    matchExpressions:
+      - { key: statefulset.kubernetes.io/pod-name, operator: In, values: {{ toJson $members }} }
 ---
 apiVersion: apps/v1
 kind: StatefulSet
@@ -81,6 +85,7 @@ spec:
             - { name: data, mountPath: /var/lib/leaseflow }
             - { name: marker, mountPath: /run/leaseflow }
             - { name: tls, mountPath: /etc/leaseflow/tls, readOnly: true }
+          resources: {{ toJson .Values.store.resources }}
           securityContext: &confined
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true
