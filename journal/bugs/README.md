@@ -448,6 +448,8 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [One name for two clusters paid at both](r5-1-one-name-pays-at-two-clusters.md)
 - [A proxy that removed both copies of a name could change it](r5-1-stripping-proxy-goes-unnoticed.md). **Open in part.**
 - [A deploy said that it had failed, and its code was live](r5-1-live-deploy-is-reported-as-failed.md). **Open in part.**
+- [The chart's job took a store's majority down](r5-11-chart-takes-a-majority-down.md)
+- [Clients stopped at a legal value, or at a fault that would pass](r5-16-clients-stop-at-a-legal-value.md)
 - [Clients lost track of their name's addresses](r5-17-clients-lose-track-of-a-name.md)
 - [The store's commands lost more than their operator was told](r3-10-commands-lose-more-than-they-say.md).
 - [A group started empty once every placement map was lost](r3-lost-map-starts-a-group-empty.md)

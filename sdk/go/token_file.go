@@ -55,7 +55,7 @@ func (f *tokenFile) renew(w *worker, refused string) <-chan struct{} {
 	}
 	f.readAt = time.Now()
 	contents, err := os.ReadFile(f.path)
-	text := strings.TrimSpace(string(contents))
+	text := strings.TrimSpace(strings.TrimPrefix(string(contents), "\ufeff"))
 	if err == nil && (text == "" || !isVisibleASCII(text)) {
 		err = errors.New("it does not have one token")
 	}

@@ -89,7 +89,8 @@ func TestATokenFileIsReplacedUnderLoadAndNoCallFails(t *testing.T) {
 		}
 
 		// The earlier token is still good, so only the change itself can tell the client.
-		replace(c.operate("tokens", "create", name, "--scopes", "read:"+name))
+		// As some editors save it.
+		replace("\ufeff" + c.operate("tokens", "create", name, "--scopes", "read:"+name))
 		var count int64
 		until(func() bool {
 			_, err := client.Get(ctx, name, &count)

@@ -32,8 +32,10 @@ const (
 	upgradePause       = time.Second
 	// idleTimeout is shorter than a worker's, so that it never closes a connection under us.
 	idleTimeout = time.Minute
-	// bodyBytesMax is more than any answer needs.
+	// bodyBytesMax is more than any answer needs, but for a history's page.
 	bodyBytesMax = 8 << 20
+	// One line may have all that a transaction has deleted.
+	historyBytesMax = 256 << 20
 	// pathBytesMax allows for sending it twice. A worker answers a head of over 64 KiB with a bare 4xx.
 	pathBytesMax = 30000
 	// A path up to this long is in Accept too, for a proxy that drops unknown headers.
@@ -304,7 +306,11 @@ func readAnswer(v verb, response *http.Response, timer *time.Timer, timeout time
 		// Its body is the bare connection, whose reads no context ends.
 		return a, fmt.Errorf("%w (it answered %d)", errNotAWorker, response.StatusCode)
 	}
-	body, err := io.ReadAll(&renewing{io.LimitReader(response.Body, bodyBytesMax), timer, timeout})
+	bytesMax := int64(bodyBytesMax)
+	if v == verbHistory {
+		bytesMax = historyBytesMax
+	}
+	body, err := io.ReadAll(&renewing{io.LimitReader(response.Body, bytesMax), timer, timeout})
 	if err == nil && (json.Unmarshal(body, &a) != nil || !isFromWorker(v, response.StatusCode, &a)) {
 		err = fmt.Errorf("%w (it answered %d)", errNotAWorker, response.StatusCode)
 	}

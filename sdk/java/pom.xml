@@ -12,6 +12,7 @@
   </licenses>
 
   <properties>
+    <jackson.version>2.21.9</jackson.version>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
   </properties>
@@ -20,7 +21,7 @@
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
-      <version>2.21.9</version>
+      <version>${jackson.version}</version>
     </dependency>
     <dependency>
       <groupId>org.junit.jupiter</groupId>
@@ -76,6 +77,10 @@
     <!-- Any warning of the compiler's, or of Error Prone's, fails the build. -->
     <profile>
       <id>lint</id>
+      <!-- The oldest that is supported, since an application's own version wins. -->
+      <properties>
+        <jackson.version>2.18.3</jackson.version>
+      </properties>
       <build>
         <plugins>
           <plugin>

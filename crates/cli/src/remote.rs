@@ -40,9 +40,8 @@ impl Remote {
         Ok(client)
     }
 
-    /// A client for each URL, which asks that worker first.
+    /// A client for each worker, which asks that one first.
     pub(crate) async fn connect_to_each(&self) -> Result<Vec<Client>> {
-        let client = self.connect().await?;
-        Ok((0..self.urls.len()).map(|turn| client.shifted(turn)).collect())
+        Ok(self.connect().await?.for_each_worker().await)
     }
 }

@@ -139,6 +139,12 @@ impl Client {
         Self { preferred: Arc::new(((preferred + places % count) % count).into()), ..self.clone() }
     }
 
+    /// A [shifted](Self::shifted) client for each worker: each URL, and each address of one that answers.
+    pub async fn for_each_worker(&self) -> Vec<Self> {
+        let count = self.workers.whole_pool().await.connections().len();
+        (0..count).map(|turn| self.shifted(turn)).collect()
+    }
+
     /// Runs a workflow on JSON `arguments`, under a new id. To learn its fate
     /// even after [`Error::Unknown`], use [`Client::run_with_id`].
     pub async fn run(&self, workflow: &str, arguments: impl Into<Value>) -> Result<Outcome, Error> {

@@ -290,7 +290,10 @@ impl Shared {
         self.handle_answer(call.number, self.endpoint.post(call).await);
     }
 
-    fn handle_answer(&self, number: u64, answer: Answer) {
+    fn handle_answer(&self, number: u64, mut answer: Answer) {
+        if let Answer::Refused(problem) | Answer::Unknown(problem) = &mut answer {
+            self.endpoint.excuse(problem);
+        }
         let waiting = self.table.lock().answered(number);
         if let Some(waiting) = waiting {
             self.finish(waiting, answer);

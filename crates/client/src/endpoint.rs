@@ -170,6 +170,15 @@ impl Endpoint {
         why.code == Code::Unauthenticated && self.is_replaced(token).await
     }
 
+    /// Makes a token's refusal one that will pass, if its successor is only delayed.
+    pub(crate) fn excuse(&self, problem: &mut Problem) {
+        if problem.code == Code::Unauthenticated
+            && let Some(delay) = self.token_file.as_ref().and_then(TokenFile::delay)
+        {
+            *problem = delay;
+        }
+    }
+
     /// Ends once the token file gives another than `token`.
     pub(crate) async fn token_changed(&self, token: Option<&HeaderValue>) {
         let Some(file) = &self.token_file else { return pending().await };
@@ -210,7 +219,7 @@ impl Endpoint {
         let (status, body) = (response.status(), response.bytes().await.map_err(lost)?);
         serde_json::from_slice(&body).map(|Exchanged { token, .. }| token).map_err(|_| {
             let (Failure::Refused(problem) | Failure::Unknown(problem)) =
-                self.failure(status, &body);
+                self.failure_as_given(status, &body);
             (true, problem)
         })
     }
@@ -312,7 +321,10 @@ impl Endpoint {
             status => {
                 let said = tokio::time::timeout(CONNECT_TIMEOUT, response.json()).await;
                 Err(match said {
-                    Ok(Ok(problem)) => NoUpgrade::Failed(problem),
+                    Ok(Ok(mut problem)) => {
+                        self.excuse(&mut problem);
+                        NoUpgrade::Failed(problem)
+                    }
                     _ => NoUpgrade::NotPassed(unavailable(self.not_a_worker(status))),
                 })
             }
@@ -335,6 +347,14 @@ impl Endpoint {
 
     /// What an answer that is no success means.
     pub(crate) fn failure(&self, status: StatusCode, body: &[u8]) -> Failure {
+        let mut failure = self.failure_as_given(status, body);
+        if let Failure::Refused(problem) = &mut failure {
+            self.excuse(problem);
+        }
+        failure
+    }
+
+    fn failure_as_given(&self, status: StatusCode, body: &[u8]) -> Failure {
         serde_json::from_slice(body).unwrap_or_else(|_| match status {
             StatusCode::PAYLOAD_TOO_LARGE => {
                 let advice = "have it take 4 MiB, as with `client_max_body_size 4m` in nginx";

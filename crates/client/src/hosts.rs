@@ -15,7 +15,7 @@ use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use parking_lot::RwLock;
 use rand::seq::SliceRandom;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -198,6 +198,9 @@ struct Shared {
     /// As of the last change.
     hosts: RwLock<Vec<Host>>,
     may_move_home: AtomicBool,
+    /// Whether every address has had its first turn to join, and that somebody waits for this.
+    is_explored: watch::Sender<bool>,
+    is_awaited: Notify,
 }
 
 impl Workers {
@@ -205,14 +208,28 @@ impl Workers {
     pub(crate) fn follow(hosts: Vec<Host>, preferred: Arc<AtomicUsize>) -> Self {
         let (pool, url_count) = (RwLock::new(pool_of(&hosts)), hosts.len());
         let (has_failed, may_move_home) = (Notify::new(), true.into());
-        let shared =
-            Arc::new(Shared { pool, has_failed, hosts: hosts.clone().into(), may_move_home });
+        let shared = Arc::new(Shared {
+            pool,
+            has_failed,
+            hosts: hosts.clone().into(),
+            may_move_home,
+            is_explored: watch::Sender::new(false),
+            is_awaited: Notify::new(),
+        });
         let following = tokio::spawn(shared.clone().follow(hosts, preferred)).abort_handle();
         Self { shared, following, url_count }
     }
 
     pub(crate) fn pool(&self) -> Arc<Pool> {
         self.shared.pool.read().clone()
+    }
+
+    /// The pool, once every address that answers has joined it.
+    pub(crate) async fn whole_pool(&self) -> Arc<Pool> {
+        let mut is_explored = self.shared.is_explored.subscribe();
+        self.shared.is_awaited.notify_one();
+        _ = is_explored.wait_for(|it| *it).await;
+        self.pool()
     }
 
     pub(crate) fn stay_home(&self) {
@@ -249,7 +266,7 @@ impl Shared {
         // The first choice was already among all the addresses.
         let (mut may_move, mut silent_since) = (false, None);
         loop {
-            sleep(LOOKUP_INTERVAL_AFTER_FAILURE).await;
+            _ = timeout(LOOKUP_INTERVAL_AFTER_FAILURE, self.is_awaited.notified()).await;
             let lookups = Vec::from_iter(hosts.iter_mut().map(|it| it.look_again().boxed()));
             let changes = stream::iter(lookups).buffer_unordered(IN_FLIGHT_MAX).boxed();
             let mut has_changed = changes.collect::<Vec<_>>().await.contains(&true);
@@ -274,6 +291,7 @@ impl Shared {
                 *pool = new;
             }
             may_move = true;
+            self.is_explored.send_replace(true);
             let rest = LOOKUP_INTERVAL - LOOKUP_INTERVAL_AFTER_FAILURE;
             _ = timeout(rest, self.has_failed.notified()).await;
         }

@@ -2,7 +2,7 @@
 //!
 //! It is read again each second, and at once if its token is refused. A JWT is exchanged whenever it
 //! is new, and again well before the longest life of its token. If that fails, the last token stays
-//! in use.
+//! in use. Should that be refused meanwhile, a failure that may pass is reported in place of the refusal.
 
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
@@ -13,6 +13,7 @@ use leaseflow_protocol::sign_on::EXCHANGED_LIFE_MS_MAX;
 use reqwest::header::HeaderValue;
 use tokio::time::Instant;
 
+use crate::client::is_passing;
 use crate::credentials::authorization;
 use crate::endpoint::Endpoint;
 use crate::{Code, Problem};
@@ -28,6 +29,8 @@ struct Shared {
     path: PathBuf,
     /// As an `Authorization` header.
     token: parking_lot::Mutex<Option<HeaderValue>>,
+    /// Why the token that was last refused has no successor yet, if that may pass.
+    delay: parking_lot::Mutex<Option<Problem>>,
     reading: tokio::sync::Mutex<Reading>,
 }
 
@@ -45,6 +48,7 @@ impl From<OsString> for TokenFile {
         Self(Arc::new(Shared {
             path: path.into(),
             token: None.into(),
+            delay: None.into(),
             reading: Default::default(),
         }))
     }
@@ -60,9 +64,13 @@ impl TokenFile {
         self.0.token.lock().clone()
     }
 
+    pub(crate) fn delay(&self) -> Option<Problem> {
+        self.0.delay.lock().clone()
+    }
+
     pub(crate) fn read(&self) -> Result<String, Problem> {
         let text = std::fs::read_to_string(self.path()).map_err(|error| error.to_string());
-        let checked = text.and_then(|text| match text.trim() {
+        let checked = text.and_then(|text| match text.trim_start_matches('\u{feff}').trim() {
             "" => Err("it is empty".to_owned()),
             text if text.bytes().all(|byte| byte.is_ascii_graphic()) => Ok(text.to_owned()),
             _ => Err("it is not one token".to_owned()),
@@ -91,7 +99,8 @@ impl TokenFile {
     pub(crate) async fn replace(&self, refused: Option<&HeaderValue>, worker: &Endpoint) -> bool {
         let mut reading = self.0.reading.lock().await;
         if self.token().as_ref() == refused {
-            _ = self.take(&mut reading, worker, Duration::ZERO).await;
+            let failure = self.take(&mut reading, worker, Duration::ZERO).await.err();
+            *self.0.delay.lock() = failure.filter(|it| is_passing(it.code));
         }
         self.token().as_ref() != refused
     }
@@ -127,6 +136,7 @@ impl TokenFile {
             reading.exchanged = None;
         }
         *self.0.token.lock() = authorization(&text).ok();
+        *self.0.delay.lock() = None;
         Ok(())
     }
 }

@@ -180,6 +180,15 @@ async fn a_name_with_one_address_is_followed_though_the_old_one_still_answers() 
 }
 
 #[tokio::test]
+async fn work_is_spread_over_each_address_of_a_name() {
+    let [one, other] = StandIn::pair(["1", "1"]).await;
+    for client in Name::default().connect(&[&one, &other]).await.for_each_worker().await {
+        client.run("pay", "{}").await.unwrap();
+    }
+    assert!(one.runs() > 0 && other.runs() > 0);
+}
+
+#[tokio::test]
 async fn an_acknowledgement_in_doubt_is_not_disowned_by_another_workers_refusal() {
     let [one, other] = StandIn::pair(["1", "1"]).await;
     let client =

@@ -17,8 +17,10 @@ import h11
 from ._frames import UPGRADE, Body, Operation
 from ._json import from_json
 
-# More than any answer needs.
+# More than any answer needs, but for a history's page.
 BODY_BYTES_MAX = 8 << 20
+# One line may have all that a transaction has deleted.
+HISTORY_BYTES_MAX = 256 << 20
 # Shorter than a worker keeps an idle connection, so that it never closes one under us.
 IDLE_TIMEOUT_S = 60
 # How a worker's message ends if what is read is absent. Many other APIs have the same code.
@@ -88,6 +90,8 @@ class Link(asyncio.Protocol):
         ip: str, port: int, tls: ssl.SSLContext | None, name: str, timeout_s: float
     ) -> "Link":
         connect = asyncio.get_running_loop().create_connection
+        # A final dot is only for the lookup, and no certificate has it.
+        name = name.removesuffix(".")
         connecting = asyncio.create_task(
             connect(Link, ip, port, ssl=tls, server_hostname=name if tls else None)
         )
@@ -155,7 +159,7 @@ class Link(asyncio.Protocol):
         sending = (head, h11.Data(request.body), h11.EndOfMessage())
         self.transport.write(b"".join(self._http.send(part) or b"" for part in sending))
         status, received = 0, bytearray()
-        while len(received) <= BODY_BYTES_MAX:
+        while len(received) <= (HISTORY_BYTES_MAX if request.reads == "lines" else BODY_BYTES_MAX):
             event = await self._next_event()
             if isinstance(event, h11.EndOfMessage):
                 break

@@ -9,6 +9,7 @@ import asyncio
 import math
 import os
 import re
+from codecs import BOM_UTF8
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from time import monotonic
@@ -68,7 +69,7 @@ class TokenFile:
     def _read(self) -> str | None:
         why = "it does not have one token"
         try:
-            if ONE_TOKEN.fullmatch(text := self._path.read_bytes().strip()):
+            if ONE_TOKEN.fullmatch(text := self._path.read_bytes().removeprefix(BOM_UTF8).strip()):
                 return text.decode()
         except OSError as error:
             why = str(error)

@@ -125,6 +125,16 @@ def test_nothing_is_sent_through_a_proxy_that_removes_both_copies_of_a_name(conn
     assert worker.runs == []
 
 
+def test_a_page_of_a_history_may_be_larger_than_any_other_answer(connect, worker_of, monkeypatch):
+    line, greet = {"changes": ["x" * (9 << 20)]}, Handler.do_GET
+
+    def serve(it):
+        it.answer(200, {"lines": [line], "next": None}) if "history" in it.path else greet(it)
+
+    monkeypatch.setattr(Handler, "do_GET", serve)
+    assert list(connect([worker_of("a").url]).history("lines")) == [line]
+
+
 def test_a_client_that_has_rested_keeps_its_addresses_if_a_lookup_fails(
     connect, worker_of, monkeypatch
 ):

@@ -41,6 +41,7 @@ def test_a_name_is_followed_past_addresses_that_hang_or_are_dead_and_to_new_ones
         ips = ["127.0.0.1"]
         with pytest.raises(AddressError, match="not valid for 'stranger.test'"):
             pay(connect(f"https://stranger.test:{port}", **options))
+        assert connect(f"https://localhost.:{port}", **options).run("increment", {"keys": []}) == []
 
         ips = ["127.0.0.2", "127.0.0.3", "127.0.0.1"]
         url = f"https://localhost:{port}"

@@ -71,7 +71,7 @@ def test_a_token_file_is_replaced_under_load_and_no_call_fails(
     (url, sign), name, file = issuer, f"file-{batching}", tmp_path / "token"
 
     def replace(text):
-        (tmp_path / "next").write_text(text)
+        (tmp_path / "next").write_text(text, encoding="utf-8")
         (tmp_path / "next").replace(file)
 
     ca_file = cluster.dir / "certs/ca.pem"
@@ -116,7 +116,8 @@ def test_a_token_file_is_replaced_under_load_and_no_call_fails(
             return client.get(name)
 
     # The earlier token is still good, so only the change itself can tell the client.
-    replace(cluster.operate("tokens", "create", name, "--scopes", f"read:{name}"))
+    # As some editors save it.
+    replace("\ufeff" + cluster.operate("tokens", "create", name, "--scopes", f"read:{name}"))
     assert eventually(count) == len(done)
     client.close()
     with pytest.raises(ValueError, match="not both"):

@@ -29,8 +29,10 @@ const ABSENT_ENDINGS = new Map([
   ["value", " has no value"],
   ["outcome", " has no outcome yet"],
 ]);
-/** More than any answer needs. */
+/** More than any answer needs, but for a history's page. */
 const BODY_BYTES_MAX = 8 << 20;
+/** One line may have all that a transaction has deleted. */
+const HISTORY_BYTES_MAX = 256 << 20;
 /** It is sent twice, and a worker answers a head of over 64 KiB with a bare 4xx. */
 const PATH_BYTES_MAX = 30_000;
 /** A name in which no proxy finds anything to tidy. */
@@ -147,7 +149,8 @@ class Worker {
       this.hasAnswered = false;
       return false;
     }
-    const cluster = /** @type {string | undefined} */ (headers["leaseflow-cluster"]);
+    // Node joins the values of a header that a proxy has repeated.
+    const [cluster] = `${headers["leaseflow-cluster"] ?? ""}`.split(",");
     if (cluster) this.sighting.hear(cluster, "leaseflow-closed" in headers);
     return true;
   }
@@ -454,7 +457,7 @@ async function read(response, reads, onChunk) {
     onChunk();
     chunks.push(chunk);
     bytes += chunk.length;
-    if (bytes > BODY_BYTES_MAX) break;
+    if (bytes > (reads === "lines" ? HISTORY_BYTES_MAX : BODY_BYTES_MAX)) break;
   }
   const body = parse(Buffer.concat(chunks).toString());
   if (isFromWorker(response.statusCode, body, reads)) return body;

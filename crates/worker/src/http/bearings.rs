@@ -5,7 +5,7 @@
 //! An answer also says if its request came with no copy of its target. A client that sent one then
 //! knows that a proxy could change a name unnoticed.
 
-use axum::http::{HeaderName, HeaderValue, Request};
+use axum::http::{HeaderValue, Request};
 use axum::response::{IntoResponse, Response};
 use leaseflow_net::access::Failure;
 use leaseflow_protocol::admin::TARGET_HEADER;
@@ -44,7 +44,9 @@ impl Bearings {
             (TARGET_HEADER, lacks_target.then(|| HeaderValue::from_static("missing"))),
         ];
         for (name, value) in marks {
-            response.headers_mut().extend(value.map(|it| (HeaderName::from_static(name), it)));
+            if let Some(value) = value {
+                response.headers_mut().insert(name, value);
+            }
         }
         response
     }

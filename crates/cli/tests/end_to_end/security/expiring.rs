@@ -91,7 +91,7 @@ async fn a_token_ends_on_open_connections_and_streams_and_says_when() {
 #[tokio::test]
 async fn a_change_whose_token_is_replaced_while_it_waits_is_seen_through() {
     let test = Secured::start().await;
-    let (admin, behind) = (test.admin(), test.cluster.node("worker-2").unwrap());
+    let (admin, behind) = (test.admin(), test.cluster.node("worker-1").unwrap());
     let view =
         async || admin.call(Method::GET, "/v1/status?current=true").await.body["view"].take();
     let ca = test.credentials(None).ca.unwrap();

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use leaseflow_client::unix_ms;
+use leaseflow_client::{Code, Error, unix_ms};
 use leaseflow_cluster::{Cluster, Spec};
 use leaseflow_harness::{MockIssuer, Ports};
 use reqwest::Method;
@@ -140,6 +140,23 @@ async fn a_forged_oversized_or_unmatched_jwt_gets_no_token_and_says_why() {
     test.token_for(&sound).await;
     test.operate(&adding("plain", "http://sso.invalid", "read"))
         .fails_saying("must be an https URL");
+}
+
+#[tokio::test]
+async fn a_token_that_ends_while_its_jwt_cannot_be_exchanged_is_a_passing_fault() {
+    let (test, issuer) = Secured::with_issuer("monitor").await;
+    test.replace("token", &format!("\u{feff}{}", test.token("first", "monitor")));
+    let client = test.client_by_file("token").await;
+    issuer.set_hung(true);
+    test.replace("token", &issuer.sign(&claims(3600)));
+    test.operate(&["tokens", "revoke", "first"]).succeeds();
+    let failure = eventually("the token's end", async || client.deployments().await.err()).await;
+    assert!(
+        !matches!(&failure, Error::Refused(it) if it.code == Code::Unauthenticated),
+        "{failure}"
+    );
+    issuer.set_hung(false);
+    eventually("the JWT to be exchanged", async || client.deployments().await.ok()).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

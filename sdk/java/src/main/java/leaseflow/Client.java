@@ -337,7 +337,8 @@ public final class Client implements AutoCloseable {
             isTraced ? trace : null,
             null,
             options.id() == null);
-    long timeoutMs = options.timeout() == null ? cluster.timeoutMs : options.timeout().toMillis();
+    long timeoutMs =
+        options.timeout() == null ? cluster.timeoutMs : Time.boundedMs(options.timeout());
     return new Pending<>(
         cluster.call(request, timeoutMs),
         answer -> {
@@ -371,7 +372,7 @@ public final class Client implements AutoCloseable {
       String topic, Duration lease, Collection<? extends Event<?>> events) {
     return new Pending<>(
         cluster.call(Request.lease(topic, lease, events)),
-        answer -> answer.body.path("lost").valueStream().map(JsonNode::asText).toList());
+        answer -> Json.items(answer.body.path("lost")).map(JsonNode::asText).toList());
   }
 
   private <T> CompletableFuture<T> later(Supplier<Pending<T>> begin) {

@@ -46,7 +46,7 @@ final class Cluster {
     routes = new Routes(hosts);
     home = new Home(hosts);
     codec = config.codec;
-    timeoutMs = config.timeout.toMillis();
+    timeoutMs = Time.boundedMs(config.timeout);
     preferred = new AtomicInteger(ThreadLocalRandom.current().nextInt(hosts.size()));
   }
 

@@ -1,9 +1,6 @@
 package leaseflow;
 
-import com.fasterxml.jackson.core.json.JsonWriteFeature;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
 import java.lang.reflect.Type;
 
@@ -17,16 +14,11 @@ public interface Codec {
 
   /**
    * Jackson's, set so that no amount is silently changed: a fraction or a null is no whole number,
-   * and NaN is refused. Members that your type lacks are passed over.
+   * and NaN is refused, as is a number that its type cannot hold. Members that your type lacks are
+   * passed over.
    */
   static Codec jackson() {
-    return jackson(
-        JsonMapper.builder()
-            .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-            .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
-            .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
-            .disable(JsonWriteFeature.WRITE_NAN_AS_STRINGS)
-            .build());
+    return new DefaultCodec();
   }
 
   /** A mapper of your own, as with modules for Kotlin or for times. */

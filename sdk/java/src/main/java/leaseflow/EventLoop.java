@@ -49,10 +49,7 @@ final class EventLoop<T> {
   }
 
   List<Event<T>> events(Answer answer) {
-    return answer
-        .body
-        .get("events")
-        .valueStream()
+    return Json.items(answer.body.get("events"))
         .map(it -> new Event<>(it, cluster.codec, type))
         .toList();
   }

@@ -15,8 +15,11 @@ import java.util.concurrent.atomic.AtomicReference;
 
 /** One request in plain HTTP. It is sent at most once. */
 final class Exchange {
-  /** More than any answer needs. */
+  /** More than any answer needs, but for a history's page. */
   private static final int BODY_BYTES_MAX = 8 << 20;
+
+  /** One line may have all that a transaction has deleted. */
+  private static final int HISTORY_BYTES_MAX = 256 << 20;
 
   /** It may be sent three times, and a worker answers a head of over 64 KiB with a bare 4xx. */
   private static final int TARGET_BYTES_MAX = 30_000;
@@ -166,7 +169,7 @@ final class Exchange {
     for (int count = body.read(part); count >= 0; count = body.read(part)) {
       heardMs = Time.nowMs();
       whole.write(part, 0, count);
-      if (whole.size() > BODY_BYTES_MAX) {
+      if (whole.size() > (verb == Verb.HISTORY ? HISTORY_BYTES_MAX : BODY_BYTES_MAX)) {
         throw new IOException("it is not a Leaseflow worker (its answer has no end)");
       }
     }

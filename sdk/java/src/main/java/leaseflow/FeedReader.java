@@ -36,7 +36,7 @@ final class FeedReader {
               time(gap.get("from")), time(gap.get("to")), gap.path("reason").asText(), after);
         }
         Long deployment = node.has("deployment") ? node.get("deployment").asLong() : null;
-        List<Feed.Change> changes = node.path("changes").valueStream().map(this::change).toList();
+        List<Feed.Change> changes = Json.items(node.path("changes")).map(this::change).toList();
         handler.handle(
             new Feed.Line(
                 after,

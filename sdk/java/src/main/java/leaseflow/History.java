@@ -55,7 +55,7 @@ public record History(String key, Instant since, Instant until) {
           node.has("deployment") ? node.get("deployment").asLong() : null,
           node.path("caller").textValue(),
           node.path("aborted").textValue(),
-          node.path("changes").valueStream().map(it -> Transition.of(it, codec)).toList(),
+          Json.items(node.path("changes")).map(it -> Transition.of(it, codec)).toList(),
           gap == null
               ? null
               : new Gap(

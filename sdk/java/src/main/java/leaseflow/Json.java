@@ -2,6 +2,8 @@ package leaseflow;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -11,12 +13,14 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Type;
 import java.util.Arrays;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 
 /** JSON that is not decoded yet. Ask for {@code Json.class} to get one, as for a generic type. */
 public final class Json {
   /** Reads the cluster's own messages, and rounds no number in them. */
   static final ObjectMapper EXACT =
-      JsonMapper.builder()
+      JsonMapper.builder(factory())
           .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
@@ -28,6 +32,26 @@ public final class Json {
   Json(byte[] bytes, Codec codec) {
     this.bytes = bytes;
     this.codec = codec;
+  }
+
+  /** It reads whatever a worker may send, whose own limits bound that. */
+  static JsonFactory factory() {
+    try {
+      var limits =
+          StreamReadConstraints.builder()
+              .maxNameLength(Integer.MAX_VALUE)
+              .maxStringLength(Integer.MAX_VALUE)
+              .maxNumberLength(Integer.MAX_VALUE);
+      return JsonFactory.builder().streamReadConstraints(limits.build()).build();
+    } catch (LinkageError e) {
+      // A Jackson from before 2.16 has no limit on names.
+      return new JsonFactory();
+    }
+  }
+
+  /** Those of an array. {@code valueStream} is newer than the oldest Jackson that is supported. */
+  static Stream<JsonNode> items(JsonNode array) {
+    return StreamSupport.stream(array.spliterator(), false);
   }
 
   /** Null for a member that is absent. */

@@ -14,6 +14,9 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.net.URI;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateParsingException;
+import java.security.cert.X509Certificate;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -32,6 +35,9 @@ import javax.net.ssl.SSLSocket;
  */
 final class Link {
   private static final int HEAD_BYTES_MAX = 64 << 10;
+
+  /** Among the kinds of name that a certificate has. */
+  private static final Integer DNS_NAME = 2;
 
   /** A worker's URL, and the address to dial for it. */
   record Target(URI url, InetAddress ip, SSLContext tls) {}
@@ -67,11 +73,12 @@ final class Link {
   void connect(int bufferBytes) throws ConnectException {
     URI url = target.url();
     boolean isSecure = url.getScheme().equals("https");
-    int port = url.getPort() >= 0 ? url.getPort() : isSecure ? 443 : 80;
+    Authority at = Authority.of(url);
+    int port = at.port() >= 0 ? at.port() : isSecure ? 443 : 80;
     try {
       socket.connect(new InetSocketAddress(target.ip(), port));
       socket.setTcpNoDelay(true);
-      Socket stream = isSecure ? secured(url.getHost(), port) : socket;
+      Socket stream = isSecure ? secured(at.host(), port) : socket;
       in = new DataInputStream(new BufferedInputStream(stream.getInputStream(), bufferBytes));
       out = stream.getOutputStream();
     } catch (IOException e) {
@@ -83,6 +90,12 @@ final class Link {
   private Socket secured(String host, int port) throws IOException {
     var secured =
         (SSLSocket) target.tls().getSocketFactory().createSocket(socket, host, port, true);
+    if (host.contains("_")) {
+      // The JDK checks the chain, but would refuse such a name whatever the certificate has.
+      secured.startHandshake();
+      checkIsNamed(secured.getSession().getPeerCertificates()[0], host);
+      return secured;
+    }
     SSLParameters parameters = secured.getSSLParameters();
     parameters.setEndpointIdentificationAlgorithm("HTTPS");
     // The JDK gives only a name that has a dot, and a proxy chooses its certificate by the name.
@@ -92,6 +105,22 @@ final class Link {
     secured.setSSLParameters(parameters);
     secured.startHandshake();
     return secured;
+  }
+
+  private static void checkIsNamed(Certificate shown, String host) throws IOException {
+    String wanted = host.endsWith(".") ? host.substring(0, host.length() - 1) : host;
+    try {
+      var names = ((X509Certificate) shown).getSubjectAlternativeNames();
+      if (names == null
+          || names.stream()
+              .noneMatch(
+                  it ->
+                      it.get(0).equals(DNS_NAME) && wanted.equalsIgnoreCase((String) it.get(1)))) {
+        throw new IOException("its certificate does not name " + host);
+      }
+    } catch (CertificateParsingException e) {
+      throw new IOException("its certificate cannot be read", e);
+    }
   }
 
   /** Whether the other end has left it open, and said nothing. It takes a millisecond. */

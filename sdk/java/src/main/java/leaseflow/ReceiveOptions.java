@@ -17,7 +17,7 @@ public record ReceiveOptions(int max, Duration lease) {
 
   /** Refuses what is out of range. */
   public ReceiveOptions {
-    if (max < 1 || max > 10_000 || lease.toMillis() < 1 || lease.compareTo(LEASE_MAX) > 0) {
+    if (max < 1 || max > 10_000 || Time.boundedMs(lease) < 1 || lease.compareTo(LEASE_MAX) > 0) {
       throw RefusedException.badRequest(
           "max must be from 1 to 10,000, and the lease from 1 ms to 12 hours");
     }

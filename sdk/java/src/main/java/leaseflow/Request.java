@@ -52,7 +52,7 @@ record Request(
 
   static Request lease(String topic, Duration lease, Collection<? extends Event<?>> events) {
     var held = events.stream().map(it -> Map.of("id", it.id(), "attempt", it.attempt())).toList();
-    return of(Verb.LEASE, topic, Map.of("events", held, "leaseMs", lease.toMillis()));
+    return of(Verb.LEASE, topic, Map.of("events", held, "leaseMs", Time.boundedMs(lease)));
   }
 
   /** As it must be once a copy has been sent. */

@@ -1,5 +1,6 @@
 package leaseflow;
 
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -12,6 +13,7 @@ final class Time {
   /** For tasks that block. */
   static final Executor THREADS = Executors.newCachedThreadPool(task -> daemon("link", task));
 
+  private static final Duration LONGEST = Duration.ofDays(36_500);
   private static final long ORIGIN = System.nanoTime();
   private static final ScheduledThreadPoolExecutor TIMER =
       new ScheduledThreadPoolExecutor(1, task -> daemon("timer", task));
@@ -24,6 +26,14 @@ final class Time {
 
   static long nowMs() {
     return (System.nanoTime() - ORIGIN) / 1_000_000;
+  }
+
+  /** Of a caller's duration, so that no sum with it overflows. */
+  static long boundedMs(Duration given) {
+    if (given.compareTo(LONGEST) > 0) {
+      return LONGEST.toMillis();
+    }
+    return given.compareTo(LONGEST.negated()) < 0 ? -LONGEST.toMillis() : given.toMillis();
   }
 
   /** The task must not block, since every client shares its thread. */

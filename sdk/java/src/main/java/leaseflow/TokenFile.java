@@ -84,7 +84,7 @@ final class TokenFile {
     }
     readMs = nowMs;
     try {
-      String text = Files.readString(path).strip();
+      String text = Files.readString(path).replaceFirst("^\\uFEFF", "").strip();
       long restMs = wasRefused ? READ_INTERVAL_MS : isGood ? RENEWAL_INTERVAL_MS : 0;
       if (text.isEmpty() || !Text.isVisibleAscii(text)) {
         throw new IOException("it does not have one token");

@@ -71,7 +71,7 @@ final class Worker {
   Worker(String address, SSLContext tls, Config config, TokenFile file) {
     url = root(address);
     URI parsed = URI.create(URI.create(url).toASCIIString());
-    name = parsed.getHost();
+    name = Authority.of(parsed).host();
     ip = literal(name);
     ipUrl = Routes.spelledAsHere(url);
     place = url;
@@ -117,11 +117,12 @@ final class Worker {
     try {
       URI url = new URI(address.strip());
       String scheme = String.valueOf(url.getScheme()).toLowerCase(Locale.ROOT);
-      if (!scheme.matches("https?") || url.getHost() == null || url.getPort() > 0xffff) {
+      Authority at = Authority.of(url);
+      if (!scheme.matches("https?") || at.host() == null || at.port() > 0xffff) {
         throw new RefusedException("bad_address", advice, null, null);
       }
-      String port = url.getPort() < 0 ? "" : ":" + url.getPort();
-      return scheme + "://" + url.getHost() + port + url.getRawPath().replaceAll("/$", "");
+      String port = at.port() < 0 ? "" : ":" + at.port();
+      return scheme + "://" + at.host() + port + url.getRawPath().replaceAll("/$", "");
     } catch (URISyntaxException e) {
       throw new RefusedException("bad_address", advice, null, e);
     }

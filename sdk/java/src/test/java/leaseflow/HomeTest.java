@@ -12,10 +12,12 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
@@ -129,6 +131,21 @@ final class HomeTest {
       assertThrows(UnknownException.class, () -> pay(client, 2000));
       assertEquals("b", pay(client, PATIENCE_MS));
       assertEquals(List.of("a", "a", "b"), worker.runs);
+    }
+  }
+
+  @Test
+  void theLongestTimeoutIsAsGoodAsAny() throws Exception {
+    try (StandIn worker = new StandIn("a");
+        Client client =
+            Client.builder()
+                .urls(List.of(worker.url))
+                .timeout(Duration.ofMillis(Long.MAX_VALUE))
+                .build()) {
+      var paid = client.runAsync("pay", Map.of(), String.class);
+      assertEquals("a", paid.get(PATIENCE_MS, TimeUnit.MILLISECONDS));
+      RunOptions forEver = RunOptions.DEFAULT.withTimeout(ChronoUnit.FOREVER.getDuration());
+      assertEquals("a", client.run("pay", Map.of(), String.class, forEver));
     }
   }
 

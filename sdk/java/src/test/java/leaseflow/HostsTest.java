@@ -84,6 +84,9 @@ class HostsTest {
         var refusal = assertThrows(RefusedException.class, () -> misled.get("paid", Long.class));
         assertEquals("bad_address", refusal.code());
         assertTrue(refusal.getMessage().contains("matching stranger.test"), refusal.getMessage());
+        Client loose = cluster.connect(stranger.urls(List.of("https://a_stranger:" + port)));
+        refusal = assertThrows(RefusedException.class, () -> loose.get("paid", Long.class));
+        assertTrue(refusal.getMessage().contains("does not name a_stranger"), refusal.getMessage());
 
         List<Client> clients = new ArrayList<>();
         config.urls(List.of("https://localhost:" + port));

@@ -30,7 +30,7 @@ final class TestCluster implements AutoCloseable {
   TestCluster(Path parent, String... flags) throws Exception {
     dir = up(parent, flags);
     JsonNode nodes = Json.EXACT.readTree(dir.resolve("cluster.json").toFile()).get("nodes");
-    workers = nodes.valueStream().filter(it -> it.get("role").asText().equals("worker")).toList();
+    workers = Json.items(nodes).filter(it -> it.get("role").asText().equals("worker")).toList();
     urls = workers.stream().map(it -> it.get("url").asText()).toList();
     operate("deploy", "../typescript/test/workflows.ts");
   }
