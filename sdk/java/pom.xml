@@ -12,7 +12,6 @@
   </licenses>
 
   <properties>
-    <jackson.version>2.21.9</jackson.version>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
   </properties>
@@ -21,7 +20,7 @@
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
-      <version>${jackson.version}</version>
+      <version>2.21.9</version>
     </dependency>
     <dependency>
       <groupId>org.junit.jupiter</groupId>
@@ -78,9 +77,13 @@
     <profile>
       <id>lint</id>
       <!-- The oldest that is supported, since an application's own version wins. -->
-      <properties>
-        <jackson.version>2.18.3</jackson.version>
-      </properties>
+      <dependencies>
+        <dependency>
+          <groupId>com.fasterxml.jackson.core</groupId>
+          <artifactId>jackson-databind</artifactId>
+          <version>2.18.3</version>
+        </dependency>
+      </dependencies>
       <build>
         <plugins>
           <plugin>
