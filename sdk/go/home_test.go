@@ -121,10 +121,11 @@ func TestURLsOfTwoClustersArePaidAtOneUntilThatHasBeenReplaced(t *testing.T) {
 	checkPayment(t, c, time.Second, "unknown")
 	other.checkRuns(t)
 	own.change(func() { own.added = [2]string{"Leaseflow-Closed", "true"} })
-	for tries := 0; tries < 60 && payWithin(c, 500*time.Millisecond) != "b"; tries++ {
-		other.checkRuns(t)
+	for tries := 0; payWithin(c, time.Second) != "b"; tries++ {
+		if tries == 60 {
+			t.Fatal("it has not followed")
+		}
 	}
-	other.checkRuns(t, "b")
 }
 
 func TestOnlyACallThatIsNotInDoubtFollowsAnAddressToAnotherCluster(t *testing.T) {

@@ -119,6 +119,9 @@ test("a balancer between two clusters is paid at one", async (t) => {
   const way = await proxy(t, one);
   const client = new Client({ urls: way.url, batching: false });
   await pay(client, "balanced");
+  // So that no stall of this machine passes for the first cluster's end.
+  const nowMs = performance.now();
+  t.mock.method(performance, "now", () => nowMs);
   let requests = 0;
   way.before = (request) => {
     delete request.headers["leaseflow-cluster"];
