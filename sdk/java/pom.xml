@@ -76,6 +76,14 @@
     <!-- Any warning of the compiler's, or of Error Prone's, fails the build. -->
     <profile>
       <id>lint</id>
+      <!-- The oldest that is supported, since an application's own version wins. -->
+      <dependencies>
+        <dependency>
+          <groupId>com.fasterxml.jackson.core</groupId>
+          <artifactId>jackson-databind</artifactId>
+          <version>2.18.3</version>
+        </dependency>
+      </dependencies>
       <build>
         <plugins>
           <plugin>

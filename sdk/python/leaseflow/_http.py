@@ -17,8 +17,10 @@ import h11
 from ._frames import UPGRADE, Body, Operation
 from ._json import from_json
 
-# More than any answer needs.
+# More than any answer needs, but for a history's page.
 BODY_BYTES_MAX = 8 << 20
+# One line may have all that a transaction has deleted.
+HISTORY_BYTES_MAX = 256 << 20
 # Shorter than a worker keeps an idle connection, so that it never closes one under us.
 IDLE_TIMEOUT_S = 60
 # How a worker's message ends if what is read is absent. Many other APIs have the same code.
@@ -27,6 +29,10 @@ ABSENT_ENDINGS = {"value": " has no value", "outcome": " has no outcome yet"}
 PLAIN_NAME = re.compile("[a-z0-9_-]+([.:][a-z0-9_-]+)*")
 # Asks for a last line, since a proxy may hide that a stream broke off. An older worker gives none.
 MARKED = "end=marked"
+STRIPPED = (
+    "a proxy there removes both Leaseflow-Target and Accept, so a changed name would go unnoticed; "
+    "have it pass one"
+)
 
 
 class Request(NamedTuple):
@@ -37,6 +43,8 @@ class Request(NamedTuple):
     # What it reads, if anything: "value", "keys", "events", "changes", "lines", "digest",
     # "token" or "outcome".
     reads: str | None = None
+    # The only cluster that may take it, if that is known.
+    cluster: str = ""
 
 
 def target(collection: str, name: str, verb: str = "") -> str:
@@ -71,6 +79,8 @@ class Link(asyncio.Protocol):
         # It then belongs to the feed's reader.
         self.is_feed = False
         self.is_end_marked = False
+        # Those of the present exchange's answer, once its head has come.
+        self.headers: dict[bytes, bytes] = {}
         self._http = h11.Connection(h11.CLIENT)
         self._arrived = asyncio.Event()
         self._is_late = False
@@ -80,6 +90,8 @@ class Link(asyncio.Protocol):
         ip: str, port: int, tls: ssl.SSLContext | None, name: str, timeout_s: float
     ) -> "Link":
         connect = asyncio.get_running_loop().create_connection
+        # A final dot is only for the lookup, and no certificate has it.
+        name = name.removesuffix(".")
         connecting = asyncio.create_task(
             connect(Link, ip, port, ssl=tls, server_hostname=name if tls else None)
         )
@@ -111,6 +123,7 @@ class Link(asyncio.Protocol):
         Until `latest`, each piece of it renews the timeout, since events that were given up on
         stay leased.
         """
+        self.headers = {}
         if timeout_s <= 0:
             raise TimeoutError
         self._is_late, loop = False, asyncio.get_running_loop()
@@ -146,13 +159,14 @@ class Link(asyncio.Protocol):
         sending = (head, h11.Data(request.body), h11.EndOfMessage())
         self.transport.write(b"".join(self._http.send(part) or b"" for part in sending))
         status, received = 0, bytearray()
-        while len(received) <= BODY_BYTES_MAX:
+        while len(received) <= (HISTORY_BYTES_MAX if request.reads == "lines" else BODY_BYTES_MAX):
             event = await self._next_event()
             if isinstance(event, h11.EndOfMessage):
                 break
             if isinstance(event, h11.Response):
                 status = event.status_code
-                kind = dict(event.headers).get(b"content-type", b"")
+                self._take_head(event)
+                kind = self.headers.get(b"content-type", b"")
                 has_lines = kind.startswith(b"application/jsonl")
                 if request.reads == "changes" and status == 200 and has_lines:
                     self.is_feed, self.is_end_marked = True, MARKED.encode() in kind
@@ -161,12 +175,23 @@ class Link(asyncio.Protocol):
                 received += event.data
                 on_data()
             elif isinstance(event, h11.InformationalResponse) and event.status_code == 101:
+                self._take_head(event)
                 if (b"upgrade", UPGRADE.encode()) not in event.headers or any(
                     self._http.trailing_data
                 ):
                     raise ConnectionError("it did not keep to the upgrade")
                 return {}
         return _parse(request.reads, status, received)
+
+    @property
+    def is_stripped(self) -> bool:
+        """Whether the worker has said that the request came without its target."""
+        return self.headers.get(b"leaseflow-target") == b"missing"
+
+    def _take_head(self, head: h11.Response | h11.InformationalResponse) -> None:
+        self.headers = dict(head.headers)
+        if self.is_stripped:
+            raise ConnectionError(STRIPPED)
 
     def recycle(self) -> bool:
         """Gets ready for another exchange, if it can."""

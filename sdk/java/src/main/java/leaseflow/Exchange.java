@@ -15,8 +15,11 @@ import java.util.concurrent.atomic.AtomicReference;
 
 /** One request in plain HTTP. It is sent at most once. */
 final class Exchange {
-  /** More than any answer needs. */
+  /** More than any answer needs, but for a history's page. */
   private static final int BODY_BYTES_MAX = 8 << 20;
+
+  /** One line may have all that a transaction has deleted. */
+  private static final int HISTORY_BYTES_MAX = 256 << 20;
 
   /** It may be sent three times, and a worker answers a head of over 64 KiB with a bare 4xx. */
   private static final int TARGET_BYTES_MAX = 30_000;
@@ -95,6 +98,10 @@ final class Exchange {
     if (request.id() != null && request.id().firstSent() != null) {
       headers.put("Leaseflow-First-Sent", Long.toString(request.id().firstSent().toEpochMilli()));
     }
+    if (!request.cluster().isEmpty()) {
+      headers.put("Leaseflow-Cluster", request.cluster());
+      headers.merge("Accept", "; cluster=\"" + request.cluster() + "\"", String::concat);
+    }
     headers.values().removeIf(Objects::isNull);
     return headers;
   }
@@ -123,6 +130,7 @@ final class Exchange {
       }
       Link.Head head =
           link.ask(verb.method, target, spell(target, token, request, endMs), request.body());
+      links.sighting.hear(head);
       boolean hasLines = head.get("content-type").startsWith("application/jsonl");
       if (verb == Verb.CHANGES && head.status() == 200 && hasLines) {
         feed(link, link.body(head));
@@ -161,7 +169,7 @@ final class Exchange {
     for (int count = body.read(part); count >= 0; count = body.read(part)) {
       heardMs = Time.nowMs();
       whole.write(part, 0, count);
-      if (whole.size() > BODY_BYTES_MAX) {
+      if (whole.size() > (verb == Verb.HISTORY ? HISTORY_BYTES_MAX : BODY_BYTES_MAX)) {
         throw new IOException("it is not a Leaseflow worker (its answer has no end)");
       }
     }

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLContext;
 
@@ -39,7 +40,10 @@ final class Worker {
   final InetAddress ip;
 
   final String ipUrl;
-  volatile boolean hasAnswered;
+  final Sighting sighting;
+
+  /** The workers behind one URL share it. */
+  final AtomicBoolean hasUrlAnswered;
 
   /** When it last failed a request. Routes from before then are void. */
   volatile long failedMs = -1;
@@ -67,11 +71,13 @@ final class Worker {
   Worker(String address, SSLContext tls, Config config, TokenFile file) {
     url = root(address);
     URI parsed = URI.create(URI.create(url).toASCIIString());
-    name = parsed.getHost();
+    name = Authority.of(parsed).host();
     ip = literal(name);
     ipUrl = Routes.spelledAsHere(url);
     place = url;
     links = new Links(new Link.Target(parsed, ip, tls));
+    sighting = links.sighting;
+    hasUrlAnswered = new AtomicBoolean();
     // Only a secured worker takes a token, so one sent in the clear could only be stolen.
     fixedToken = url.startsWith("https:") ? config.token : "";
     tokenFile = url.startsWith("https:") ? file : null;
@@ -90,6 +96,8 @@ final class Worker {
     ipUrl = target.url().getScheme() + "://" + host + rest;
     place = url + " (" + spelled + ")";
     links = new Links(new Link.Target(target.url(), ip, target.tls()));
+    sighting = links.sighting;
+    hasUrlAnswered = named.hasUrlAnswered;
     fixedToken = named.fixedToken;
     tokenFile = named.tokenFile;
     isBatching = named.isBatching;
@@ -109,11 +117,12 @@ final class Worker {
     try {
       URI url = new URI(address.strip());
       String scheme = String.valueOf(url.getScheme()).toLowerCase(Locale.ROOT);
-      if (!scheme.matches("https?") || url.getHost() == null || url.getPort() > 0xffff) {
+      Authority at = Authority.of(url);
+      if (!scheme.matches("https?") || at.host() == null || at.port() > 0xffff) {
         throw new RefusedException("bad_address", advice, null, null);
       }
-      String port = url.getPort() < 0 ? "" : ":" + url.getPort();
-      return scheme + "://" + url.getHost() + port + url.getRawPath().replaceAll("/$", "");
+      String port = at.port() < 0 ? "" : ":" + at.port();
+      return scheme + "://" + at.host() + port + url.getRawPath().replaceAll("/$", "");
     } catch (URISyntaxException e) {
       throw new RefusedException("bad_address", advice, null, e);
     }
@@ -163,11 +172,20 @@ final class Worker {
 
   private CompletableFuture<Answer> send(
       Request request, Connection batched, long endMs, long latestEndMs, BooleanSupplier mayLeave) {
+    boolean isBatched =
+        batched != null && batched.isOpen() && !Sighting.differ(request.cluster(), batched.cluster);
+    String theirs = sighting.cluster;
+    if (!isBatched && Sighting.differ(request.cluster(), theirs)) {
+      // That may have changed.
+      var unused = greet();
+      String reason = "it is of cluster " + theirs + ", and this call is for " + request.cluster();
+      return CompletableFuture.completedFuture(silence(new IOException(reason), false));
+    }
     long nowMs = Time.nowMs();
     if (endMs <= nowMs || !mayLeave.getAsBoolean()) {
       return CompletableFuture.completedFuture(silence(new TimeoutException(), false));
     }
-    CompletableFuture<Answer> call = batched == null ? null : batched.call(request, endMs - nowMs);
+    CompletableFuture<Answer> call = isBatched ? batched.call(request, endMs - nowMs) : null;
     if (call != null) {
       return call.exceptionally(failure -> silence(cause(failure), true));
     }
@@ -190,9 +208,11 @@ final class Worker {
               .handle(
                   (answer, failure) -> {
                     if (failure == null && answer.status.equals("refused")) {
-                      hasAnswered = true;
+                      sighting.renew();
+                      noteAnswer();
                       return null;
                     }
+                    sighting.miss();
                     Answer reason =
                         silence(
                             failure == null
@@ -206,6 +226,11 @@ final class Worker {
                   });
     }
     return greeting;
+  }
+
+  private void noteAnswer() {
+    hasUrlAnswered.set(true);
+    sighting.hasAnswered = true;
   }
 
   /** It closes a connection whose token has been replaced. */
@@ -231,11 +256,11 @@ final class Worker {
 
   private void upgrade() {
     try {
-      Connection opened = Connection.open(links.target, token(), GREETING_MS);
+      Connection opened = Connection.open(links, token(), GREETING_MS);
       boolean isLate;
       synchronized (this) {
         retryMs = 0;
-        hasAnswered = true;
+        noteAnswer();
         connection = opened;
         isLate = isClosed;
       }
