@@ -1841,6 +1841,7 @@ components:
               deleted: { const: true }
               add: { type: integer, format: int64 }
         resolved: { type: string }
+        wholeUntil: { type: string }
         gap: { $ref: "#/components/schemas/FeedGap" }
     FeedGap:
       type: object

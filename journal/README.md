@@ -37,6 +37,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [A consistent cut](consistent-cut.md), without stopping commits
 - [The archive](archive.md): any second, with no pause
 - [The archive's lag](archive-lag.md): stalled requests, slow buckets and dead workers
+- [The two times of a cut](two-times-of-a-cut.md): its date, and until when it is whole
 - [Restoring through workers](restoring-through-workers.md)
 - [Checking the archive](archive-audits.md), and giving it one writer
 - [A key's history](history.md), from an index that is only a shortcut

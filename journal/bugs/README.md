@@ -422,6 +422,12 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [`--create` vouched for a lost disk](r2-create-vouches-for-a-lost-disk.md)
 - [A late keeper replaced a base with another list of pages](r2-new-two-bases-under-one-name.md)
 - [An old copy of the store took the archive, and a restore gave its state](r3-04-stale-copy-gets-the-archive.md)
+- [A restore to a time within an outage gave an older state](r5-2-restore-gives-an-older-state.md)
+- [A clean stop left payments out of the archive](r5-2-clean-stop-leaves-commits-out.md)
+- [A burst of large writes made a gap, with no fault](r5-2-burst-makes-a-gap.md)
+- [A live worker that was fenced made a gap](r5-2-fenced-worker-makes-a-gap.md)
+- [After a loss of power, the old primary could not show the lost payments](r5-2-old-primary-hides-lost-payments.md)
+- [A second copy of a write could spoil an object, and such copies had no bound](r5-2-second-copy-replaces-an-object.md)
 - [A half-loaded cluster gave exports, and its queues were checked](r3-09-half-loaded-cluster-answers.md)
 - [A second restore of an archive revived a revoked token](r3-11-archive-gives-its-tokens-unasked.md)
 - [`tx` ignored extra arguments, and `workflow` unknown members](r2-new-tx-ignores-extra-arguments.md)

@@ -10,4 +10,4 @@ We had assumed that a write is whole or nothing, whenever its sender hangs up.
 The test is `a_write_that_loses_to_its_copy_is_not_broken_off`.
 
 **What is left.** On such a server, a worker that dies or times out in those few milliseconds of a second copy can still spoil the object, as it could when it sent a write again after a timeout. The archive's audits find that, and report a gap.
-Conditional writes would close it, but a damaged object must still be replaceable, and we did not try that.
+Conditional writes would close it, but a damaged object must still be replaceable, and we did not try that [until later](r5-2-second-copy-replaces-an-object.md).

@@ -10,6 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use leaseflow_protocol::time::{Tick, Timeline};
 
 use crate::error::{Error, unless_lost};
+use crate::history::wholeness::NotedCut;
 use crate::layout::{Name, PERIOD_TICKS, StoredCut, within};
 use crate::objects::Archive;
 
@@ -28,9 +29,9 @@ impl Archive {
     pub async fn put_cuts(
         &self,
         timeline: Timeline,
-        cuts: Vec<(Tick, StoredCut)>,
+        cuts: Vec<(Tick, NotedCut)>,
     ) -> Result<(), Error> {
-        let put = |(tick, cut)| self.put(timeline, Name::Cut(tick), [cut]);
+        let put = |(tick, cut)| self.put_cut(timeline, tick, cut);
         stream::iter(cuts).map(put).buffered(UNSETTLED_MAX as usize).try_collect().await
     }
 
@@ -117,7 +118,7 @@ mod tests {
     async fn end_with(hole: u64, (timeline, named): (Timeline, u64)) -> u64 {
         let archive = Archive::at(Place::of(Arc::new(InMemory::new())), "", "");
         let ticks = (960..=1005).filter(|tick| *tick != hole);
-        let cuts = ticks.map(|tick| (Tick(tick), StoredCut::default())).collect();
+        let cuts = ticks.map(|tick| (Tick(tick), NotedCut::default())).collect();
         archive.put_cuts(TIMELINE, cuts).await.unwrap();
         let (lineage, last) = (Lineage::default(), Some(Tick(named)));
         archive.put_head(Head { count: 1, lineage, clock_ms: 0, timeline, last }).await.unwrap();

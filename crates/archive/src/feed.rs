@@ -3,6 +3,7 @@
 //! Transactions are in the order of their times, then of their tenures, and then of their places in
 //! their segments. A cursor is those three. So the order is the same for every reader.
 
+mod leftovers;
 mod merge;
 mod times;
 
@@ -12,7 +13,7 @@ use std::io::Write;
 use std::str::FromStr;
 use std::sync::Arc;
 
-use futures::{Stream, StreamExt, TryStreamExt};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use leaseflow_protocol::expiry::spelled;
 use leaseflow_protocol::feed::{CallerMark, Edit, Share, Transaction};
 use leaseflow_protocol::time::{Tick, Timeline};
@@ -60,6 +61,11 @@ impl Cursor {
     /// Whether it continues an export.
     pub fn is_an_exports(&self) -> bool {
         self.exported.is_some()
+    }
+
+    /// Whether its reader has yet to be given this transaction.
+    fn is_before(&self, place: Place, transaction: &Transaction) -> bool {
+        place > self.place && self.exported.is_none_or(|(it, _)| transaction.snapshot >= it)
     }
 
     /// Where its reader is once it has had a cut.
@@ -134,15 +140,23 @@ impl Archive {
         last: Tick,
         filter: Filter,
     ) -> impl Stream<Item = Result<Box<Lines>, Error>> + use<> {
+        let cuts = self.noted_cuts(cursor.timeline, cursor.tick(), last).boxed();
+        let dated = stream::try_unfold(
+            (self.clone(), cuts, None),
+            move |(archive, mut cuts, before)| async move {
+                let Some((tick, noted)) = cuts.try_next().await? else { return Ok(None) };
+                let dating = archive.dating_of((cursor.timeline, tick), &noted, before).await?;
+                Ok::<_, Error>(Some(((tick, noted.0, dating), (archive, cuts, Some(dating)))))
+            },
+        );
         let archive = self.clone();
-        let read = move |(tick, StoredCut { cut, .. }): (Tick, _)| {
+        let read = move |(tick, StoredCut { cut, .. }, dating): (Tick, _, _)| {
             let from = if tick == cursor.tick() { cursor } else { cursor.past(tick.previous()) };
             let (archive, filter) = (archive.clone(), filter.clone());
-            async move { aside(Lines::open(archive, from, cut, filter)).await? }
+            async move { aside(Lines::open(archive, from, (cut, dating), filter)).await? }
         };
         // An error takes its turn, so that all the cuts before it are given.
-        let cuts = self.cuts(cursor.timeline, cursor.tick(), last).map_ok(read);
-        cuts.map(|read| async move { read?.await }).buffered(CUTS_AT_ONCE)
+        dated.map_ok(read).map(|read| async move { read?.await }).buffered(CUTS_AT_ONCE)
     }
 }
 

@@ -8,7 +8,6 @@ use leaseflow_protocol::archive::claim::{Head, Lineage};
 use object_store::path::Path;
 
 use crate::error::{Error, unless_lost};
-use crate::history::time;
 use crate::layout::Name;
 use crate::objects::Archive;
 use crate::place::Copies;
@@ -36,7 +35,7 @@ impl Archive {
         let (has_head, mut heads) = (self.identity().await?.has_head, self.heads().await?);
         if has_head && heads.len() < 2 {
             for timeline in self.timelines().await?.into_iter().rev() {
-                let Some((_, last)) = self.last_whole_cut(timeline).await? else { continue };
+                let Some((last, _)) = self.last_whole_cut(timeline).await? else { continue };
                 let was_stopped = unless_lost(self.check(timeline, Name::End).await)?.is_some();
                 if was_stopped && !heads.is_empty() {
                     break;
@@ -45,20 +44,22 @@ impl Archive {
                     "{}/head-0 or head-1 is missing or damaged, so later cuts may be too; for the \
                      last that it has, pass --to {}",
                     self.url,
-                    time(last.cut.unix_ms)
+                    self.name_of(timeline, last).await?.1
                 )));
             }
         }
         Ok(heads.pop())
     }
 
-    /// Stands in for the heads once both are lost: one of no keeper's at the last cut, and that cut's date.
+    /// Stands in for the heads once both are lost: one of no keeper's at the last cut, and the time
+    /// that the store would have for that cut.
     pub async fn head_at_last_cut(&self) -> Result<Option<(Head, u64)>, Error> {
         for timeline in self.timelines().await?.into_iter().rev() {
-            if let Some((tick, stored)) = self.last_whole_cut(timeline).await? {
+            if let Some((tick, _)) = self.last_whole_cut(timeline).await? {
+                let (stored, whole_ms) = self.noted_cut(timeline, tick).await?;
                 let (lineage, clock_ms) = (Lineage::default(), tick.end_ms());
                 let head = Head { count: 0, lineage, clock_ms, timeline, last: Some(tick) };
-                return Ok(Some((head, stored.cut.unix_ms)));
+                return Ok(Some((head, whole_ms.unwrap_or(stored.cut.unix_ms))));
             }
         }
         Ok(None)

@@ -48,8 +48,8 @@ impl UsualTimes {
         *usual = Some(usual.map_or(took, |usual| (3 * usual + took) / 4));
     }
 
-    /// Gives the first copy's outcome, or an earlier success of another. A copy that loses is dropped,
-    /// but the server may carry it out even so, and much later.
+    /// Gives the first copy's outcome, or an earlier success of another. The future of a copy that loses
+    /// is dropped, but the server may carry it out even so, and much later.
     pub(crate) async fn hedge<T, E, Request: Future<Output = Result<T, E>>>(
         &self,
         bytes: usize,

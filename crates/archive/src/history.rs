@@ -3,14 +3,16 @@
 pub(crate) mod dates;
 #[cfg(test)]
 mod tests;
+pub(crate) mod wholeness;
 
-use futures::{Stream, StreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use leaseflow_protocol::Value;
 use leaseflow_protocol::access::TokenList;
 use leaseflow_protocol::membership::DeploymentId;
 use leaseflow_protocol::time::{TICK_MS, Tick, Timeline, calendar_time};
 
 use self::dates::{Dated, crossings, last_dated_by};
+use self::wholeness::NotedCut;
 use crate::error::{Error, unless_lost};
 use crate::feed::Cursor;
 use crate::layout::{Base, Name, StoredCut, within};
@@ -46,10 +48,19 @@ impl Archive {
         first: Tick,
         last: Tick,
     ) -> impl Stream<Item = Result<(Tick, StoredCut), Error>> + use<> {
+        self.noted_cuts(timeline, first, last).map_ok(|(tick, (stored, _))| (tick, stored))
+    }
+
+    pub(crate) fn noted_cuts(
+        &self,
+        timeline: Timeline,
+        first: Tick,
+        last: Tick,
+    ) -> impl Stream<Item = Result<(Tick, NotedCut), Error>> + use<> {
         let archive = self.clone();
         let read = move |tick| {
             let archive = archive.clone();
-            async move { Ok((Tick(tick), archive.get(timeline, Name::Cut(Tick(tick))).await?)) }
+            async move { Ok((Tick(tick), archive.noted_cut(timeline, Tick(tick)).await?)) }
         };
         stream::iter(first.0..=last.0).map(read).buffered(CUTS_AT_ONCE)
     }
@@ -60,7 +71,8 @@ impl Archive {
     }
 
     /// The last cut at or before a time, or else the latest. A time that is in a gap, or after the
-    /// last cut, or that two cuts have, is refused. Only damage to what that cut needs is in its way.
+    /// last cut, or that two cuts have, or that [none stands for](wholeness), is refused. Only damage to
+    /// what that cut needs is in its way.
     pub async fn moment(&self, to_ms: Option<u64>) -> Result<Moment, Error> {
         let head = if to_ms.is_some() { self.head().await? } else { self.sure_head().await? };
         let (limit_ms, mut next_ms, mut has_later) = (to_ms.unwrap_or(u64::MAX), None, false);
@@ -84,16 +96,23 @@ impl Archive {
                 let last = last.unwrap_or_default().max(base.good_from);
                 let moment = self.last_by(timeline, base, last, limit_ms).await?;
                 let cut_ms = moment.cut.cut.unix_ms;
+                let mut is_reached = true;
                 if let Some(to_ms) = to_ms {
                     self.check_is_the_only(&moment, to_ms).await?;
+                    is_reached =
+                        self.check_stands_for(timeline, [moment.tick, last], to_ms).await?;
                 }
-                if moment.tick < last
-                    || limit_ms <= cut_ms
-                    || !has_later && self.ends_near(cut_ms, to_ms).await?
+                if is_reached
+                    && (moment.tick < last
+                        || limit_ms <= cut_ms
+                        || !has_later && self.ends_near(cut_ms, to_ms).await?)
                 {
                     return Ok(moment);
                 }
-                return Err(lost_base.filter(|_| has_later).unwrap_or(beyond(cut_ms, has_later)));
+                return Err(match lost_base.filter(|_| has_later) {
+                    Some(loss) => loss,
+                    None => self.beyond(timeline, last, has_later).await?,
+                });
             }
             has_later |= last.is_some() || next_ms.is_some() || lost_base.is_some();
         }
@@ -123,6 +142,32 @@ impl Archive {
     async fn ends_near(&self, cut_ms: u64, to_ms: Option<u64>) -> Result<bool, Error> {
         let Some(to_ms) = to_ms else { return Ok(true) };
         Ok(to_ms < cut_ms + TICK_MS && !self.was_stopped().await?)
+    }
+
+    /// The refusal of a time after a timeline's last cut.
+    async fn beyond(&self, timeline: Timeline, last: Tick, is_gap: bool) -> Result<Error, Error> {
+        let (end, to) = self.name_of(timeline, last).await?;
+        Ok(Error::Refused(if is_gap {
+            format!(
+                "the archive has a gap after {end}, and no base for that time; for the last cut \
+                 before the gap, pass --to {to}"
+            )
+        } else {
+            format!("the archive has nothing after {end}; for its last cut, pass --to {to}")
+        }))
+    }
+
+    /// The time of a cut's state, and what to pass as `--to` for it.
+    pub(crate) async fn name_of(
+        &self,
+        timeline: Timeline,
+        tick: Tick,
+    ) -> Result<(String, String), Error> {
+        let dating = self.dating(timeline, tick).await?;
+        let (state, is_dated) =
+            (time(dating.state_ms()).to_string(), dating.reaches(dating.unix_ms));
+        let to = if is_dated { state.clone() } else { Cursor::after(timeline, tick).to_string() };
+        Ok((state, to))
     }
 
     /// The code that a cut names, if it names any.
@@ -168,10 +213,14 @@ impl Archive {
         let found = (found.timeline, (found.tick, found.cut.cut.unix_ms));
         let is_as_near = |(_, date_ms): Dated| (found.1.1..=limit_ms).contains(&date_ms);
         let mut stretches = self.stretches(Timeline(0)).await?.into_iter().peekable();
-        while let Some(Stretch { timeline, base, last, last_ms }) = stretches.next() {
+        while let Some(Stretch { timeline, base, last, last_ms, .. }) = stretches.next() {
             let ends = [(base.good_from, base.good_from_ms), (last, last_ms)];
             let date_of = |tick| self.date_of(timeline, tick);
-            let passed = crossings(limit_ms, ends, date_of).await?.into_iter();
+            let mut passed = Vec::new();
+            for ends in self.between_setbacks(timeline, ends).await? {
+                passed.extend(crossings(limit_ms, ends, date_of).await?);
+            }
+            let passed = passed.into_iter();
             let passed = passed.filter(|[cut, next]| is_as_near(*cut) || next.1 - cut.1 <= NEAR_MS);
             let is_last = stretches.peek().is_none_or(|next| next.timeline != timeline);
             let end = Some(ends[1]).filter(|end| is_last && is_as_near(*end));
@@ -179,6 +228,40 @@ impl Archive {
             if let Some(other) = cuts.find(|cut| *cut != found) {
                 return Err(ambiguous([other.min(found), other.max(found)]));
             }
+        }
+        Ok(())
+    }
+
+    /// Divides some cuts wherever their writer noted that the clock went back.
+    async fn between_setbacks(
+        &self,
+        timeline: Timeline,
+        [mut first, last]: [Dated; 2],
+    ) -> Result<Vec<[Dated; 2]>, Error> {
+        let mut ranges = Vec::new();
+        for tick in self.numbers_in(within(timeline, "setbacks")).await?.into_iter().map(Tick) {
+            if first.0 < tick
+                && tick <= last.0
+                && let Some([before_ms, after_ms]) =
+                    unless_lost(self.get::<[u64; 2]>(timeline, Name::Setback(tick)).await)?
+            {
+                ranges.push([first, (tick.previous(), before_ms)]);
+                first = (tick, after_ms);
+            }
+        }
+        ranges.push([first, last]);
+        Ok(ranges)
+    }
+
+    /// Call it with the dates of the cut before `tick` and of that one, before that is written.
+    pub async fn note_any_setback(
+        &self,
+        timeline: Timeline,
+        tick: Tick,
+        [before_ms, after_ms]: [u64; 2],
+    ) -> Result<(), Error> {
+        if before_ms > after_ms + TICK_MS {
+            self.put(timeline, Name::Setback(tick), [[before_ms, after_ms]]).await?;
         }
         Ok(())
     }
@@ -212,16 +295,4 @@ fn ambiguous(cuts: [(Timeline, Dated); 2]) -> Error {
         "the archive's clock went back, so it cannot tell which cut that time had; for the earlier \
          cut, {before}; for the later, {after}"
     ))
-}
-
-fn beyond(last_ms: u64, is_gap: bool) -> Error {
-    let last = time(last_ms);
-    Error::Refused(if is_gap {
-        format!(
-            "the archive has a gap after {last}, and no base for that time; for the last cut before \
-             the gap, pass --to {last}"
-        )
-    } else {
-        format!("the archive has nothing after {last}; for its last cut, pass --to {last}")
-    })
 }

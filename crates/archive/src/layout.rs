@@ -7,7 +7,8 @@
 //! | `first-head` | A copy of its first [head](leaseflow_protocol::archive::claim::Head), which says who wrote it |
 //! | `log/PERIOD/TICK-TENURE` | A segment: [transactions](leaseflow_protocol::feed::Transaction) |
 //! | `log/PERIOD/TICK-TENURE-portions` | Its last write of each escrow and portion, if it has any |
-//! | `cuts/PERIOD/TICK` | A [`StoredCut`] |
+//! | `cuts/PERIOD/TICK` | A [`StoredCut`], after a note of the time until which it is [whole](crate::Dating) |
+//! | `setbacks/TICK` | The dates of the cut before and of this one, if the clock went back between them |
 //! | `index/PERIOD/TICK-TICK` | A span of the [index](crate::index), for those cuts |
 //! | `end` | The tick of the last cut that there was when the archive was stopped |
 //! | `replaced` | The [answer](leaseflow_protocol::standby::Answer) to a promotion |
@@ -53,6 +54,7 @@ pub enum Name {
     Segment(Tick, Tenure),
     Portions(Tick, Tenure),
     Cut(Tick),
+    Setback(Tick),
     Span(Tick, Tick),
     End,
     Replaced,
@@ -71,7 +73,9 @@ impl Name {
     /// Whoever writes one of the first kinds, however often, writes the same.
     pub(crate) fn copies(self) -> Copies {
         match self {
-            Self::Segment(..) | Self::Portions(..) | Self::Cut(_) | Self::Tokens(_) => Copies::Any,
+            Self::Segment(..) | Self::Portions(..) | Self::Cut(_) => Copies::Same,
+            // They are written again with each base, so that no rule of a bucket's expires them.
+            Self::Tokens(_) => Copies::Any,
             _ => Copies::One,
         }
     }
@@ -87,6 +91,7 @@ impl Name {
                 format!("log/{}/{tick}-{}-portions", tick.0 / PERIOD_TICKS, tenure.0)
             }
             Self::Cut(tick) => format!("cuts/{}/{tick}", tick.0 / PERIOD_TICKS),
+            Self::Setback(tick) => format!("setbacks/{tick}"),
             Self::Span(first, last) => format!("index/{}/{first}-{last}", first.0 / PERIOD_TICKS),
             Self::Replaced => "replaced".to_owned(),
             Self::Opened => "opened".to_owned(),

@@ -54,6 +54,7 @@ mod totals;
 
 pub use self::error::{Error, unless_lost};
 pub use self::history::Moment;
+pub use self::history::wholeness::{Dating, NotedCut};
 pub use self::identity::Identity;
 pub use self::layout::{Base, Name, PERIOD_TICKS, Pair, Scan, Start, StoredCut};
 pub use self::location::is_archive_url;

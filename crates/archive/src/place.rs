@@ -6,9 +6,9 @@
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use std::{fs, io};
 
@@ -16,7 +16,8 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use object_store::path::Path;
-use object_store::{GetOptions, GetResultPayload, ObjectStore, ObjectStoreExt};
+use object_store::{GetOptions, GetResultPayload, ObjectStore, ObjectStoreExt, PutMode};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
 use crate::error::Error;
@@ -29,6 +30,8 @@ const FIRST_BYTES_PER_SECOND: u64 = 16_000;
 const FIRST_SECONDS_MAX: u64 = 120;
 /// No upload is waited for as if the link were slower than this.
 const BYTES_PER_SECOND_MIN: u64 = 1000;
+/// Of writes that have been sent twice, and have a copy that is still out.
+const DOUBLED_MAX: usize = 16;
 const FILE_CHUNK_BYTES: usize = 128 << 10;
 
 #[derive(Debug)]
@@ -42,8 +45,10 @@ pub(crate) struct Place {
     pub(crate) folder: Option<PathBuf>,
     /// They make every call to it.
     pub(crate) threads: Threads,
-    /// An upload's progress cannot be seen, so its time is doubled whenever that runs out.
+    /// An upload's progress cannot be seen, so its time is doubled whenever that runs out, and halved
+    /// whenever a quarter is enough.
     pub(crate) upload_seconds: AtomicU64,
+    pub(crate) doubled: Arc<Semaphore>,
     pub(crate) writes: UsualTimes,
     /// Until their first byte.
     pub(crate) reads: UsualTimes,
@@ -54,8 +59,11 @@ pub(crate) struct Place {
 pub(crate) enum Copies {
     /// One that landed late could replace a newer object.
     One,
-    /// It does no harm whenever it lands.
+    /// It does no harm whenever it lands, and a later write mends an object that it spoils.
     Any,
+    /// Every copy has the same bytes, and none replaces an object that has them. Broken off as it did
+    /// so, it could leave a server such as MinIO with half of each.
+    Same,
 }
 
 async fn within<T>(
@@ -122,6 +130,7 @@ impl Place {
             folder: None,
             threads: Threads::default(),
             upload_seconds,
+            doubled: Arc::new(Semaphore::new(DOUBLED_MAX)),
             writes: UsualTimes::default(),
             reads: UsualTimes::default(),
         }
@@ -183,23 +192,51 @@ impl Place {
         let limit = Duration::from_secs(seconds);
         let put = || {
             let (place, path, bytes) = (self.clone(), path.clone(), bytes.clone());
-            async move { within(limit, &path, place.untimed.put(&path, bytes.into())).await }
+            async move { within(limit, &path, place.put_copy(&path, bytes, copies)).await? }
         };
-        // The copy that loses is left to finish. Broken off as it replaced the winner's object, it
-        // could leave a server such as MinIO with half of each.
-        let detached = || {
-            let ended = tokio::spawn(put());
-            async { Ok(ended.await.map_err(|it| Error::Unavailable(it.to_string()))???) }
+        // The copy that loses is left to finish, and the write keeps its turn until then.
+        let (is_sent, turn) = (AtomicBool::new(false), Arc::new(OnceLock::new()));
+        let detached = || async {
+            if is_sent.swap(true, Relaxed) && turn.get().is_none() {
+                turn.set(self.doubled.clone().acquire_owned().await).ok();
+            }
+            let turn = turn.clone();
+            let ended = tokio::spawn(put().inspect(move |_| drop(turn)));
+            ended.await.map_err(|it| Error::Unavailable(it.to_string()))?
         };
         let began = Instant::now();
-        let answer = match copies == Copies::Any && self.is_hedged() {
+        let answer = match copies != Copies::One && self.is_hedged() {
             true => self.writes.hedge(bytes.len(), LateCopy::Awaited, detached).await,
-            false => put().await.and_then(|answer| Ok(answer?)),
+            false => put().await,
         };
         if answer.is_err() && began.elapsed() >= limit {
             self.upload_seconds.fetch_max(2 * seconds, Relaxed);
+        } else if answer.is_ok() && began.elapsed() < limit / 4 && seconds > first {
+            // A smaller object was given less time, and says nothing of the rest.
+            self.upload_seconds.compare_exchange(seconds, seconds / 2, Relaxed, Relaxed).ok();
         }
-        answer.map(drop)
+        answer
+    }
+
+    /// A folder replaces an object in one step. In a bucket, only one that differs is replaced.
+    async fn put_copy(
+        self: Arc<Self>,
+        path: &Path,
+        bytes: Bytes,
+        copies: Copies,
+    ) -> Result<(), Error> {
+        if copies == Copies::Same && self.folder.is_none() {
+            match self.untimed.put_opts(path, bytes.clone().into(), PutMode::Create.into()).await {
+                Err(object_store::Error::AlreadyExists { .. }) => {}
+                created => return Ok(created.map(drop)?),
+            }
+            match self.clone().get(path.clone(), None).await? {
+                Some(found) if found == bytes => return Ok(()),
+                Some(_) => {}
+                None => return Err(Error::Unavailable(format!("{path} is being written"))),
+            }
+        }
+        Ok(self.untimed.put(path, bytes.into()).await.map(drop)?)
     }
 
     /// The names of what is directly in a folder.
@@ -249,6 +286,37 @@ mod tests {
         }
         assert!(!put(100).await);
         assert_eq!(place.get("a".into(), None).await, Ok(Some(vec![7; 1 << 20].into())));
+    }
+
+    #[tokio::test]
+    async fn a_second_copy_leaves_a_whole_object_alone_and_mends_a_damaged_one() {
+        let (store, path) = (Arc::new(InMemory::new()), Path::from("a"));
+        let place = Arc::new(Place::of(store.clone()));
+        let put = async || {
+            place.clone().put(path.clone(), vec![7], Copies::Same).await.unwrap();
+            store.head(&path).await.unwrap().e_tag
+        };
+        assert_eq!(put().await, put().await);
+        store.put(&path, vec![8].into()).await.unwrap();
+        put().await;
+        assert_eq!(place.get(path, None).await, Ok(Some(vec![7].into())));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_so_many_copies_that_have_lost_are_left_running() {
+        let store = Arc::new(ThrottledStore::new(InMemory::new(), ThrottleConfig::default()));
+        let (place, wait) = (Arc::new(Place::of(store.clone())), Duration::from_secs(25));
+        place.clone().put("quick".into(), vec![7], Copies::Same).await.unwrap();
+        store.config_mut(|config| config.wait_put_per_call = wait);
+        let put = |name: usize| place.clone().put(name.to_string().into(), vec![7], Copies::Same);
+        let puts = Vec::from_iter((0..3 * DOUBLED_MAX).map(put).map(tokio::spawn));
+        tokio::time::sleep(wait / 100).await;
+        store.config_mut(|config| config.wait_put_per_call = Duration::ZERO);
+        tokio::time::sleep(wait / 2).await;
+        assert_eq!(puts.iter().filter(|put| put.is_finished()).count(), DOUBLED_MAX);
+        for put in puts {
+            put.await.unwrap().unwrap();
+        }
     }
 
     #[tokio::test(start_paused = true)]

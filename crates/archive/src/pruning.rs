@@ -52,6 +52,7 @@ impl Archive {
                 self.delete_in(within(timeline, &format!("pages/{after}")), |_| true).await?;
             }
         }
+        self.delete_in(within(timeline, "setbacks"), is_old).await?;
         for kind in ["index", "cuts", "log"] {
             for period in self.numbers_in(within(timeline, kind)).await? {
                 if period <= first.0 / PERIOD_TICKS {
@@ -76,7 +77,7 @@ mod tests {
             let base =
                 Base { after: first, good_from: first, good_from_ms, pages: vec![], keys: 0 };
             let (last, last_ms) = (Tick(first.0 + 120), good_from_ms + 60_000);
-            Stretch { timeline: Timeline(number), base, last, last_ms }
+            Stretch { timeline: Timeline(number), base, last, last_ms, whole_ms: last_ms }
         };
         let all = [0, 1, 2].map(stretch);
         assert_eq!(Stretch::first_kept(&all, 24 * HOUR_MS, HOUR_MS), 0);

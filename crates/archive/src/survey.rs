@@ -33,8 +33,10 @@ pub struct Stretch {
     pub base: Base,
     /// The last, which is the first of the timeline's next base if it has one,
     pub last: Tick,
-    /// and its time.
+    /// its date,
     pub last_ms: u64,
+    /// and the time from which the stretch may lack commits.
+    pub whole_ms: u64,
 }
 
 impl Archive {
@@ -45,13 +47,14 @@ impl Archive {
             // A base is written after its first cut, so they are looked for in the other order.
             let bases = self.bases(timeline).await?;
             let Some((mut last, cut)) = self.last_whole_cut(timeline).await? else { continue };
-            let mut last_ms = cut.cut.unix_ms;
+            let (mut last_ms, dating) = (cut.cut.unix_ms, self.dating(timeline, last).await);
+            let mut whole_ms = unless_lost(dating)?.map_or(last_ms, |it| it.whole_ms);
             for after in bases.into_iter().rev() {
                 let base = unless_lost(self.get::<Base>(timeline, Name::Base(after)).await)?;
                 if let Some(base) = base.filter(|base| base.good_from <= last) {
                     let first = (base.good_from, base.good_from_ms);
-                    stretches.push(Stretch { timeline, base, last, last_ms });
-                    (last, last_ms) = first;
+                    stretches.push(Stretch { timeline, base, last, last_ms, whole_ms });
+                    ((last, last_ms), whole_ms) = (first, first.1);
                 }
             }
         }
@@ -257,7 +260,7 @@ impl Survey {
     }
 }
 
-async fn segments_in(
+pub(crate) async fn segments_in(
     archive: &Archive,
     timeline: Timeline,
     period: u64,

@@ -68,7 +68,7 @@ impl Archive {
             if is_long { SPARE_TIME.run(patience_for(bytes), pack) } else { pack(&true.into()) }
         };
         let (object, portions) = compute(pack).await?;
-        self.put_packed(path, object, Copies::Any).await?;
+        self.put_packed(path, object, Copies::Same).await?;
         let encoded = encode(&portions);
         if encoded.len() <= REPORTED_BYTES_MAX {
             return Ok(Some(encoded));

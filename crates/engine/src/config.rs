@@ -32,7 +32,8 @@ pub struct Config {
     pub flow_jobs_min: usize,
     /// No job starts while this much of the journal is not written back, which keeps recovery short.
     pub journal_bytes_max: usize,
-    /// With more than this waiting to be uploaded, it is dropped, and the archive has a gap.
+    /// With more than this waiting to be uploaded, it is dropped, and the archive has a gap. Only an
+    /// archive that is slow or out of reach lets that happen.
     pub archive_bytes_max: usize,
     /// Watches that may wait at once.
     pub watches_max: usize,

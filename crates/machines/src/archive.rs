@@ -3,6 +3,7 @@
 //! - Every tenure is *owing* from its beginning until its journal's tail is uploaded, and no tick is
 //!   resolved before all that are owing have closed it (rule 20).
 //! - A timeline's first cut is after every transaction that was not timed for it.
+//! - A cut has two times. A late segment puts off its date, and never the time until which it is whole.
 //! - Whatever may have lost a transaction ends the timeline, and is remembered as a gap.
 
 mod guards;
@@ -77,7 +78,13 @@ struct Running {
     portions: ReportedPortions,
     #[serde(default, skip_serializing_if = "is_default")]
     portions_bytes: usize,
-    /// The last cut in the archive, and its time.
+    /// The time until which each pending cut is whole.
+    #[serde(default, skip_serializing_if = "is_default")]
+    whole_ms: BTreeMap<Tick, u64>,
+    /// When the open tick began, by the wall clock.
+    #[serde(default, skip_serializing_if = "is_default")]
+    opened_ms: Option<u64>,
+    /// The last cut in the archive, and the time until which it is whole.
     written: Option<(Tick, u64)>,
     /// The cut that its latest base is after.
     base: Option<Tick>,
@@ -242,7 +249,7 @@ impl Archive {
     }
 
     /// Ends the ticks that the clock has passed. `present` is what a cut made now would say.
-    pub(crate) fn advance(&mut self, now: Now, present: &Cut) {
+    pub(crate) fn advance(&mut self, now: Now, present: &Cut, version: ClusterVersion) {
         let clock_ms = self.clock_ms(now);
         let (Some(running), tick) = (&mut self.running, Tick::at(clock_ms)) else { return };
         if running.first.is_none() {
@@ -255,6 +262,11 @@ impl Archive {
             let cut = running.pending.entry(running.open).or_default();
             cut.unix_ms = now.wall_ms.saturating_sub(clock_ms - running.open.end_ms());
             (cut.deployment, cut.id_window) = (present.deployment, present.id_window);
+            if version >= ClusterVersion::WHOLE_DATES {
+                // If the store stalled in this tick, workers went on to the next without it (rule 19).
+                let due_ms = running.opened_ms.replace(cut.unix_ms).map(|it| it + TICK_MS);
+                running.whole_ms.insert(running.open, cut.unix_ms.min(due_ms.unwrap_or(u64::MAX)));
+            }
             running.open = running.open.next();
         }
     }
@@ -302,10 +314,11 @@ impl Archive {
         while let Some(entry) = running.pending.first_entry().filter(|it| *it.key() <= through) {
             let portions = running.portions.remove(entry.key()).unwrap_or_default();
             running.portions_bytes -= portions.values().flatten().map(|it| it.len()).sum::<usize>();
-            running.written = Some((*entry.key(), entry.remove().unix_ms));
+            let (tick, cut) = entry.remove_entry();
+            running.written = Some((tick, running.whole_ms.remove(&tick).unwrap_or(cut.unix_ms)));
         }
-        if let Some((tick, unix_ms)) = running.written.filter(|_| running.base.is_some()) {
-            self.span.latest_ms = Some(unix_ms);
+        if let Some((tick, whole_ms)) = running.written.filter(|_| running.base.is_some()) {
+            self.span.latest_ms = Some(whole_ms);
             self.span.covered_ms = tick.previous().end_ms().saturating_sub(self.lead_ms);
         }
     }
@@ -348,6 +361,7 @@ impl Archive {
         let shards = running.and_then(|running| Some(running.scan.as_ref()?.1.values()));
         let (resolved, portions) =
             running.filter(|_| has_cuts).map(Running::resolved).unwrap_or_default();
+        let whole_ms = |(tick, _): &(Tick, Cut)| Some((*tick, *running?.whole_ms.get(tick)?));
         let (earliest_ms, latest_ms) = span.offered();
         Progress {
             status: Status {
@@ -367,6 +381,7 @@ impl Archive {
             owner: self.owner.clone(),
             archiving: self.archiving(now),
             written: running.and_then(|running| running.written).map(|(tick, _)| tick),
+            whole_ms: resolved.iter().filter_map(whole_ms).collect(),
             resolved,
             portions,
             standby: self.standby.clone(),

@@ -200,7 +200,8 @@ pub struct Report {
 /// A consistent state: the cut before, and the segments of one more tick.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cut {
-    /// By the store's wall clock. No transaction in it began later.
+    /// By the store's wall clock. No transaction in it began later. It may lack some that began much
+    /// earlier, after the time until which it is [whole](Progress::whole_ms).
     pub unix_ms: u64,
     /// Those that have segments.
     pub tenures: BTreeSet<Tenure>,
@@ -214,7 +215,7 @@ pub struct Cut {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub struct Gap {
-    /// The last cut before it, in Unix milliseconds.
+    /// The time until which the last cut before it is whole, in Unix milliseconds.
     pub from_ms: u64,
     /// The first that can be restored after it, once there is one.
     pub to_ms: Option<u64>,
@@ -232,7 +233,7 @@ pub struct Status {
     pub keep_ms: Option<u64>,
     /// The first cut that can be restored.
     pub earliest_ms: Option<u64>,
-    /// The last.
+    /// The time until which the last is whole.
     pub latest_ms: Option<u64>,
     /// How long ago that was, or else how long ago the archive was started.
     pub lag_ms: Option<u64>,
@@ -291,6 +292,10 @@ pub struct Progress {
     /// Of those cuts' segments.
     #[serde(default, skip_serializing_if = "is_default")]
     pub portions: ReportedPortions,
+    /// For each of those cuts, the time until which it is *whole*: it has every transaction that began
+    /// earlier. That is before its date if the store stalled.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub whole_ms: BTreeMap<Tick, u64>,
     /// How many shards the base that is being made has all of.
     pub scanned_shards: usize,
     /// How far this cluster has followed another's.

@@ -84,6 +84,8 @@ impl ClusterVersion {
     pub const NAMED_CHECKS: Self = Self(26);
     /// Several cuts are written at once, so an archive's readers look for a hole among the last.
     pub const OVERLAPPING_CUTS: Self = Self(26);
+    /// The store keeps the time until which each cut is [whole](crate::archive::Progress::whole_ms).
+    pub const WHOLE_DATES: Self = Self(27);
     /// A token may have an end, a maker and prefixes. There are issuers, and an audit log.
     pub const CREDENTIALS: Self = Self(26);
     /// New code may be given a [trial](crate::trial).

@@ -65,6 +65,9 @@ pub struct Config {
     /// Whether its store is a copy for a drill, so that it must leave the archive alone.
     #[arg(skip)]
     pub is_drill: bool,
+    /// What may wait to be uploaded to the archive, if not the engine's own bound. Tests lower it.
+    #[arg(skip)]
+    pub archive_bytes_max: Option<usize>,
     /// How it connects. With TLS, every client also needs a token.
     #[arg(skip)]
     pub transport: Transport,

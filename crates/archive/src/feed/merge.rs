@@ -13,9 +13,10 @@ use leaseflow_protocol::feed::{CallerMark, Transaction};
 use leaseflow_protocol::totals::Totals;
 use leaseflow_protocol::{Key, Version};
 
-use super::{Cursor, Filter, Place, Style, push_line, spelled_time};
+use super::{Cursor, Filter, Place, Style, push, push_line, spelled_time};
 use crate::blocks::{Block, OBJECTS_AT_ONCE, grouped};
 use crate::error::Error;
+use crate::history::wholeness::Dating;
 use crate::layout::{Name, StoredCut};
 use crate::objects::Archive;
 use crate::packing;
@@ -35,6 +36,8 @@ pub struct Lines {
     style: Arc<Style>,
     /// The cut's date.
     pub unix_ms: u64,
+    /// That too, unless the cut lacks commits from well before then.
+    state_ms: u64,
     steps: VecDeque<Vec<(Block, Span)>>,
     waiting: Vec<(Place, Line)>,
     /// Read when a line first needs them.
@@ -81,7 +84,7 @@ impl Lines {
     pub(super) async fn open(
         archive: Archive,
         from: Cursor,
-        Cut { tenures, unix_ms, .. }: Cut,
+        (Cut { tenures, unix_ms, .. }, dating): (Cut, Dating),
         filter: Filter,
     ) -> Result<Box<Self>, Error> {
         let cut = (from.timeline, from.tick());
@@ -101,7 +104,8 @@ impl Lines {
         blocks.sort_by_key(|(_, span)| span.earliest);
         let steps = grouped(blocks, STEP_BYTES).into();
         let (waiting, totals) = Default::default();
-        Ok(Box::new(Self { archive, from, style, unix_ms, steps, waiting, totals }))
+        let state_ms = dating.state_ms();
+        Ok(Box::new(Self { archive, from, style, unix_ms, state_ms, steps, waiting, totals }))
     }
 
     /// About the size of the lines that the next step will have in hand.
@@ -145,9 +149,7 @@ impl Lines {
         let take = move |lines: &mut Vec<_>, transaction: Transaction| {
             count += 1;
             let place = (transaction.time, tenure.0.into(), count);
-            let is_due = place > from.place
-                && from.exported.is_none_or(|(it, _)| transaction.snapshot >= it);
-            let cursor = is_due.then_some(Cursor { place, ..from });
+            let cursor = from.is_before(place, &transaction).then_some(Cursor { place, ..from });
             let mut split = transaction.writes.iter().filter_map(|write| write.total_of());
             if split.any(|name| style.filter.wants(&Key::user(name))) {
                 lines.push((place, Line::Unresolved((transaction, cursor).into())));
@@ -180,10 +182,11 @@ impl Lines {
             return (text, Rest::More(self));
         }
         let (after, resolved) = (self.from.past(self.from.tick()), &self.style.at);
-        super::push(
-            &mut text,
-            format_args!("{{\"cursor\":\"{after}\",\"resolved\":\"{resolved}\"}}\n"),
-        );
+        push(&mut text, format_args!("{{\"cursor\":\"{after}\",\"resolved\":\"{resolved}\""));
+        if self.state_ms < self.unix_ms {
+            push(&mut text, format_args!(",\"wholeUntil\":\"{}\"", spelled_time(self.state_ms)));
+        }
+        text.extend(b"}\n");
         (text, Rest::After(after))
     }
 }

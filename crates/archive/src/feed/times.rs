@@ -18,7 +18,7 @@ pub struct Kept {
     pub timeline: Timeline,
     /// A cut, and its date.
     pub first: (Tick, u64),
-    /// The same.
+    /// A cut, and the time until which it is whole.
     pub last: (Tick, u64),
     /// Why the timeline before it ended.
     pub reason: String,
@@ -39,13 +39,11 @@ impl Archive {
         current: (Timeline, Option<Tick>),
     ) -> Result<Option<Kept>, Error> {
         let last = match current {
-            (now, Some(written)) if now == timeline => {
-                Some((written, self.date_of(now, written).await?))
-            }
-            (now, None) if now == timeline => None,
-            _ => self.last_whole_cut(timeline).await?.map(|(tick, it)| (tick, it.cut.unix_ms)),
+            (now, written) if now == timeline => written,
+            _ => self.last_whole_cut(timeline).await?.map(|(tick, _)| tick),
         };
         let Some(last) = last else { return Ok(None) };
+        let last = (last, self.dating(timeline, last).await?.whole_ms);
         let Start { first, reason } = self.get(timeline, Name::Start).await?;
         // It is being dropped.
         if first > last.0 {
@@ -61,8 +59,17 @@ impl Archive {
         }))
     }
 
-    /// The last of some kept cuts that is dated by `limit_ms`, or else the first.
-    pub async fn last_cut_by(&self, kept: &Kept, limit_ms: u64) -> Result<Tick, Error> {
+    /// The last of some kept cuts that is dated by `limit_ms`, or else the first. It fails if the later
+    /// ones may have commits from well before that time.
+    pub async fn cut_at(&self, kept: &Kept, limit_ms: u64) -> Result<Tick, Error> {
+        let found = self.last_cut_by(kept, limit_ms).await?;
+        if found < kept.last.0 {
+            self.check_stands_for(kept.timeline, [found, kept.last.0], limit_ms).await?;
+        }
+        Ok(found)
+    }
+
+    async fn last_cut_by(&self, kept: &Kept, limit_ms: u64) -> Result<Tick, Error> {
         let date_of = |tick| self.date_of(kept.timeline, tick);
         match last_dated_by(limit_ms, [kept.first.0, kept.last.0], date_of).await? {
             (_, Some(loss)) => Err(loss),

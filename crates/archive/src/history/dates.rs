@@ -17,7 +17,7 @@ pub(super) type Dated = (Tick, u64);
 ///
 /// Either end of a range says what its other dates should be, since a tick takes half a second. A range
 /// is halved while `limit_ms` is within its own length of those. So it overlooks only a clock that left
-/// by more than that and came back, whose dates were the wrong ones, and what is beside a lost cut.
+/// by more than that and came back, and what is beside a lost cut. So `ends` should span no setback.
 pub(super) async fn crossings<Date: Future<Output = Result<u64, Error>>>(
     limit_ms: u64,
     ends: [Dated; 2],

@@ -72,7 +72,7 @@ impl Archive {
         let (seed, mut outline) = (self.seed(&path), Outline::default());
         let pack = move || (packing::pack(pairs.inspect(|it| outline.widen(&it.0)), seed), outline);
         let (object, outline) = compute(pack).await?;
-        self.put_packed(path, object, Copies::Any).await.map(|()| outline)
+        self.put_packed(path, object, Copies::Same).await.map(|()| outline)
     }
 
     /// Writes the outlines of a shard's `pages`. It reads a page whose outline is not `known`.

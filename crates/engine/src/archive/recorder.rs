@@ -6,8 +6,8 @@
 //! - A tick is *complete* once the clock has left it, and its parts are back and durable. The
 //!   journal keeps its entries until the store knows that they are uploaded (rule 20).
 //!
-//! An archive that is out of reach must not fill the store. So entries that have waited long are
-//! *exposed*: the store is told, and then they are kept only here. Past a bound, they are dropped.
+//! An archive that is out of reach must not fill the store. So a backlog that has grown large is
+//! *exposed*: the store is told, and then it is kept only here. Past a bound, it is dropped.
 
 use std::collections::VecDeque;
 
@@ -16,14 +16,12 @@ use leaseflow_protocol::store::{Reply, Sequence};
 use leaseflow_protocol::time::{Archiving, Tick, Timeline};
 use leaseflow_protocol::{Record, SnapshotEpoch, Tenure, Value, Version};
 
+use super::pacing::Pacing;
 use super::shipment::{Shipment, Upload, UploadId, UploadOutcome};
 use super::transcript::{Mark, Transcript};
 
-/// Entries are exposed when they are this many ticks old, or are this share of their bound.
-const EXPOSED_AFTER_TICKS: u64 = 20;
+/// Entries are exposed when they are this share of their bound.
 const EXPOSED_SHARE: usize = 2;
-/// So few cost the store little, and are never exposed.
-const UNEXPOSED_SHARE: usize = 64;
 /// Between reports, unless there is news. The first in a tick waits so long for its upload.
 const REPORT_INTERVAL_MS: u64 = 150;
 
@@ -64,6 +62,7 @@ struct On {
     /// Its `archive` has the latest reading of the store's clock.
     shipment: Shipment,
     read_ms: u64,
+    pacing: Pacing,
     /// Ticks that will be complete when those entries are durable.
     completing: VecDeque<(Tick, Sequence)>,
     /// What the last report said was closed, and when the next may go if that is still so.
@@ -94,9 +93,17 @@ impl Recorder {
         if archive.map(|it| it.timeline) != self.on.as_ref().map(|on| on.shipment.archive.timeline)
         {
             self.on = archive.map(|archive| {
-                let (completing, reported, report_ms, loss) = Default::default();
+                let (completing, reported, report_ms, loss, pacing) = Default::default();
                 let shipment = Shipment::new(archive.clone(), tenure);
-                Box::new(On { shipment, read_ms: now_ms, completing, reported, report_ms, loss })
+                Box::new(On {
+                    shipment,
+                    read_ms: now_ms,
+                    pacing,
+                    completing,
+                    reported,
+                    report_ms,
+                    loss,
+                })
             });
         }
     }
@@ -172,7 +179,9 @@ impl Recorder {
         for part in self.marked.drain(..) {
             if let Some(on) = self.on.as_mut().filter(|on| on.loss.is_none()) {
                 assert!(Some(part.0) > on.shipment.complete, "rule 20: its tick is still open");
+                let before = on.shipment.bytes;
                 on.shipment.add(part, sequence, entry);
+                on.pacing.spend(on.shipment.bytes - before);
             }
         }
     }
@@ -189,6 +198,12 @@ impl Recorder {
         self.on.as_ref().map_or(0, |on| on.shipment.bytes)
     }
 
+    /// Whether jobs should wait, since they [outrun](super::pacing) the uploads.
+    #[inline]
+    pub(crate) fn is_outrun(&self) -> bool {
+        self.on.as_ref().is_some_and(|on| on.pacing.is_spent())
+    }
+
     /// The next call to the store, given the last entry that is `durable`.
     pub(crate) fn poll(
         &mut self,
@@ -199,6 +214,7 @@ impl Recorder {
     ) -> Option<(Timeline, ArchiveRequest)> {
         let tick = self.advance(now_ms)?;
         let on = self.on.as_mut()?;
+        on.pacing.advance([on.shipment.bytes, bytes_max], on.shipment.is_late(now_ms), now_ms);
         if on.shipment.bytes > bytes_max {
             on.lose("had more commits waiting for the archive than it may keep", tenure);
         } else if self.latest.is_crowded() {
@@ -218,9 +234,8 @@ impl Recorder {
         }
 
         let Shipment { bytes, known, .. } = on.shipment;
-        let is_old = on.shipment.oldest().is_some_and(|it| it.0 + EXPOSED_AFTER_TICKS <= tick.0);
-        let share = if is_old { UNEXPOSED_SHARE } else { EXPOSED_SHARE };
-        let (closed, exposed) = (on.shipment.closed(), (bytes > bytes_max / share).then_some(tick));
+        let exposed = (bytes > bytes_max / EXPOSED_SHARE).then_some(tick);
+        let closed = on.shipment.closed();
         if closed <= known.closed
             && exposed <= known.exposed
             && tick < on.shipment.archive.tick_max()
@@ -252,3 +267,6 @@ impl Recorder {
         self.on.iter_mut().for_each(|on| on.shipment.handle_uploaded(id, outcome, now_ms));
     }
 }
+
+#[cfg(test)]
+mod tests;

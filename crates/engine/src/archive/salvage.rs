@@ -5,7 +5,9 @@
 //! 2. Ask the store how far the tenure had got. That it still owes anything shows that no other worker
 //!    trimmed the journal during step 1, and that it is not exposed shows the same of its own worker.
 //! 3. Upload the rest, and report that it will never commit more.
-//! 4. Once it is retired, trim the journal, and say so.
+//! 4. If it owes nothing because its timeline has ended, as after a succession, upload what it committed
+//!    before the present timeline's first cut. No cut names those [leftovers](Stage::Leftovers).
+//! 5. Once it is retired, trim the journal, and say so.
 //!
 //! The first live worker in the tenure's line does this. Two doing so at once is harmless.
 
@@ -38,6 +40,8 @@ enum Stage {
     Reporting,
     /// It is exposed, or has never reported. Its retirement decides whether the timeline needs it.
     Deferred,
+    /// Uploading commits that are in a gap. A promotion may have lost them, and an operator want them.
+    Leftovers,
     Trimming,
     Leaving,
     Done,
@@ -73,6 +77,8 @@ impl Salvage {
         let ended = Vec::from_iter(view.unarchived.iter().copied().chain(expired));
         self.tails.retain(|tenure, tail| {
             tail.is_retired = view.unarchived.contains(tenure);
+            let first = view.archive.as_ref().and_then(|archive| archive.first);
+            tail.shipment.iter_mut().for_each(|shipment| shipment.archive.first = first);
             ended.contains(tenure)
                 && !(tail.is_retired && tail.stage == Stage::Deferred)
                 && tail.shipment.as_ref().is_none_or(|it| Some(it.archive.timeline) == timeline)
@@ -94,6 +100,7 @@ impl Salvage {
     }
 
     pub(crate) fn poll(&mut self, now_ms: u64) -> Option<(SalvageCall, Request)> {
+        self.tails.iter_mut().for_each(|(tenure, tail)| tail.review_leftovers(*tenure));
         let mut due =
             self.tails.iter_mut().filter(|(_, tail)| tail.call.is_none() && tail.due_ms <= now_ms);
         let (request, tail) =
@@ -136,6 +143,19 @@ impl Tail {
         !self.is_retired && matches!(self.stage, Stage::Deferred | Stage::Trimming)
     }
 
+    /// A segment after the first cut is already in the archive, and what was read of it may be less.
+    fn review_leftovers(&mut self, tenure: Tenure) {
+        let Some(shipment) = self.shipment.as_mut().filter(|_| self.stage == Stage::Leftovers)
+        else {
+            return;
+        };
+        shipment.archive.first.into_iter().for_each(|first| shipment.keep_through(first));
+        if shipment.is_uploaded() {
+            *shipment = Shipment::new(shipment.archive.clone(), tenure);
+            self.stage = Stage::Trimming;
+        }
+    }
+
     fn request(&self, tenure: Tenure) -> Option<Request> {
         let of_archive = |request| Request::Meta(MetaRequest::Archive(request));
         Some(match self.stage {
@@ -150,7 +170,7 @@ impl Tail {
                 Request::Journal(tenure, JournalRequest::Trim { through: self.read })
             }
             Stage::Leaving => of_archive(ArchiveRequest::Trimmed(tenure)),
-            Stage::Deferred | Stage::Done => return None,
+            Stage::Deferred | Stage::Leftovers | Stage::Done => return None,
         })
     }
 
@@ -189,10 +209,7 @@ impl Tail {
                 shipment.handle_reply(uploaded);
                 shipment.complete = Some(Tick(u64::MAX));
             }
-            (Stage::Reporting, Reply::Done, Some(shipment)) => {
-                *shipment = Shipment::new(shipment.archive.clone(), tenure);
-                self.stage = Stage::Trimming;
-            }
+            (Stage::Reporting, Reply::Done, Some(_)) => self.stage = Stage::Leftovers,
             (Stage::Trimming, Reply::Done, _) => self.stage = Stage::Leaving,
             (Stage::Leaving, Reply::Done, _) => self.stage = Stage::Done,
             _ => return None,

@@ -16,6 +16,9 @@ use crate::entry::Entry;
 
 const UPLOADS_AT_ONCE_MAX: usize = 8;
 const RETRY_PAUSE_MS: u64 = 250;
+/// An upload is late after this, and the time that its bytes take at this rate.
+const UPLOAD_MS_MAX: u64 = 10_000;
+const UPLOAD_BYTES_PER_MS_MIN: usize = 5000;
 const SEGMENTS_PER_REPORT_MAX: usize = 32;
 
 /// Names a segment.
@@ -88,6 +91,8 @@ struct Segment {
     is_late: bool,
     portions: Option<Value>,
     state: State,
+    /// When its upload is late, once that has first been tried.
+    due_ms: Option<u64>,
 }
 
 pub(super) struct Shipment {
@@ -117,6 +122,7 @@ impl Shipment {
             is_late,
             portions: None,
             state: State::Waiting { until_ms: 0 },
+            due_ms: None,
         });
         segment.is_late |= is_late;
         if std::mem::replace(&mut segment.last, sequence) < sequence {
@@ -125,9 +131,20 @@ impl Shipment {
         }
     }
 
-    /// The tick of the oldest segment that the store does not know to be uploaded.
-    pub(super) fn oldest(&self) -> Option<Tick> {
-        self.segments.keys().next().copied()
+    /// Whether the archive is slow or out of reach, by the oldest segment that it lacks.
+    pub(super) fn is_late(&self, now_ms: u64) -> bool {
+        let oldest = self.segments.values().find(|segment| segment.state != State::Uploaded);
+        oldest.and_then(|segment| segment.due_ms).is_some_and(|due_ms| due_ms < now_ms)
+    }
+
+    /// Forgets the segments after this tick, and gives the rest out to be uploaded.
+    pub(super) fn keep_through(&mut self, last: Tick) {
+        self.segments.retain(|tick, _| *tick <= last);
+        self.complete = Some(Tick(u64::MAX));
+    }
+
+    pub(super) fn is_uploaded(&self) -> bool {
+        self.segments.values().all(|segment| segment.state == State::Uploaded)
     }
 
     /// The first entry that another worker would need, if this tenure ended now.
@@ -146,7 +163,10 @@ impl Shipment {
             )?;
         segment.state = State::Uploading;
         let id = UploadId { timeline: self.archive.timeline, tick, tenure: self.tenure };
-        Some(Upload { id, archive: self.archive.clone(), entries: segment.entries.clone() })
+        let upload = Upload { id, archive: self.archive.clone(), entries: segment.entries.clone() };
+        let allowed_ms = UPLOAD_MS_MAX + (upload.size_bytes() / UPLOAD_BYTES_PER_MS_MIN) as u64;
+        segment.due_ms.get_or_insert(now_ms + allowed_ms);
+        Some(upload)
     }
 
     pub(super) fn handle_uploaded(&mut self, id: UploadId, outcome: &UploadOutcome, now_ms: u64) {

@@ -135,7 +135,7 @@ impl Journal {
 
     /// Whether jobs should wait before they run, while they can still be refused.
     pub(crate) fn is_full(&self) -> bool {
-        self.room_bytes() == 0 || self.is_congested()
+        self.room_bytes() == 0 || self.is_congested() || self.recorder.is_outrun()
     }
 
     /// How long the oldest entry has been on its way, stalls aside.

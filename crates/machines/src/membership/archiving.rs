@@ -191,7 +191,8 @@ impl Membership {
     pub(super) fn advance_archive(&mut self) {
         let (deployment, id_window) = (self.deployment, self.horizon.window);
         let first = self.archive.first();
-        self.archive.advance(self.dated_now(), &Cut { deployment, id_window, ..Cut::default() });
+        let present = Cut { deployment, id_window, ..Cut::default() };
+        self.archive.advance(self.dated_now(), &present, self.version);
         self.revision += u64::from(self.archive.first() != first);
         if self.archive.is_overdue() {
             self.break_timeline("no cut could be written for 20 minutes");

@@ -206,7 +206,20 @@ fn a_gap_begins_where_the_uploads_stopped() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_gap_begins_there_though_a_late_segment_put_its_last_cuts_date_off() {
-    assert!(start_of_gap_ms(true) <= 1000, "known issue");
+    assert!(start_of_gap_ms(true) <= 1000);
+}
+
+#[test]
+fn a_cut_in_which_the_store_stalled_is_whole_only_until_the_stall() {
+    let mut cluster = Cluster::new(ClusterVersion::NEWEST);
+    cluster.run_for(3000);
+    let stall_ms = cluster.wall_ms;
+    cluster.wall_ms += 20_000;
+    cluster.run_for(2000);
+    let Progress { resolved, whole_ms, .. } = cluster.ask(ArchiveRequest::Resolved);
+    let times = Vec::from_iter(resolved.iter().map(|(tick, cut)| (whole_ms[tick], cut.unix_ms)));
+    let stalled = Vec::from_iter(times.iter().filter(|(whole_ms, date_ms)| whole_ms != date_ms));
+    let [&(whole_ms, date_ms)] = stalled[..] else { panic!("{times:?}") };
+    assert!(whole_ms <= stall_ms + 500 && date_ms >= stall_ms + 20_000, "{times:?}");
 }

@@ -8,9 +8,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use futures::future::select_all;
-use leaseflow_archive::{
-    Archive, Depth, Error, Flaw, Name, StoredCut, Stretch, Survey, unless_lost,
-};
+use leaseflow_archive::{Archive, Depth, Error, Flaw, Name, Stretch, Survey, unless_lost};
 use leaseflow_protocol::archive::{ArchiveRequest, Gap, Progress, Status};
 use leaseflow_protocol::time::{Archiving, Timeline};
 use tokio::time::sleep;
@@ -44,7 +42,7 @@ pub(super) async fn keep(shell: &Shell, archiving: &Archiving) -> Result<Infalli
 /// The times that no stretch has, from `earliest_ms` until the last of them.
 pub(super) fn holes(stretches: &[Stretch], earliest_ms: u64) -> Vec<Gap> {
     let ends =
-        [earliest_ms.saturating_sub(1)].into_iter().chain(stretches.iter().map(|it| it.last_ms));
+        [earliest_ms.saturating_sub(1)].into_iter().chain(stretches.iter().map(|it| it.whole_ms));
     let holes = ends.zip(stretches).filter(|(end_ms, next)| end_ms + 1 < next.base.good_from_ms);
     let gap = |from_ms, to_ms| Gap { from_ms, to_ms: Some(to_ms), reason: NO_BASE.to_owned() };
     holes.map(|(end_ms, next)| gap(end_ms, next.base.good_from_ms)).collect()
@@ -119,7 +117,7 @@ impl<'a> Audit<'a> {
             latest = self.stretches(timeline).await?.pop();
         }
         let Some(stretch) = latest else {
-            let before = self.stretches(Timeline(0)).await?.pop().map(|it| it.last_ms);
+            let before = self.stretches(Timeline(0)).await?.pop().map(|it| it.whole_ms);
             let from_ms = before.unwrap_or(status.earliest_ms.unwrap_or(0).saturating_sub(1));
             report(shell, timeline, Gap { from_ms, to_ms: None, reason: NO_BASE.to_owned() }).await;
             return Ok(0);
@@ -186,18 +184,15 @@ impl<'a> Audit<'a> {
         for Flaw { name, tick, until } in self.survey.look(stretch, self.is_urgent).await? {
             archive.identity().await?;
             let Some(loss) = archive.loss_of(timeline, name).await? else { continue };
-            let time_of = async |tick| {
-                let cut = unless_lost(archive.get::<StoredCut>(timeline, Name::Cut(tick)).await)?;
-                Ok::<_, Error>(cut.map(|it| it.cut.unix_ms))
-            };
-            let from_ms = time_of(tick.previous()).await?.filter(|_| tick > base.good_from);
-            let from_ms = from_ms.unwrap_or(base.good_from_ms.saturating_sub(1));
+            let dating = async |tick| unless_lost(archive.dating(timeline, tick).await);
+            let before = dating(tick.previous()).await?.filter(|_| tick > base.good_from);
+            let from_ms = before.map_or(base.good_from_ms.saturating_sub(1), |it| it.whole_ms);
             // It may have been dropped meanwhile, or been followed by another base.
             let rest = self.stretches(timeline).await?;
             let Some(place) = rest.iter().position(|it| it.base == *base) else { break };
             let mut to_ms = rest.get(place + 1).map(|next| next.base.good_from_ms);
             if let Some(until) = until {
-                to_ms = time_of(until).await?.or(to_ms);
+                to_ms = dating(until).await?.map(|it| it.unix_ms).or(to_ms);
             }
             if let Name::Code(id) = name
                 && timeline == self.timeline

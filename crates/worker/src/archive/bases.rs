@@ -96,7 +96,8 @@ async fn make(shell: &Shell, archive: &Archive, timeline: Timeline) -> Result<Ba
     let keys = scans.iter().map(|scan| scan.keys).sum();
     let base = Base { after, good_from, good_from_ms: cut.unix_ms, pages, keys };
     renew(shell, archive, timeline).await?;
-    let stretch = Stretch { timeline, base: base.clone(), last: good_from, last_ms: cut.unix_ms };
+    let (last, last_ms) = (good_from, cut.unix_ms);
+    let stretch = Stretch { timeline, base: base.clone(), last, last_ms, whole_ms: last_ms };
     for flaw in Survey::new(archive.clone(), Depth::Names).look(&stretch, true).await? {
         archive.identity().await?;
         if let Some(loss) = archive.loss_of(timeline, flaw.name).await? {

@@ -28,13 +28,14 @@ struct Writer<'a> {
     code: DeploymentId,
     /// Of the cuts so far whose code the store had dropped, if the last is one.
     codeless: Option<Gap>,
-    totals: Option<(Tick, Totals)>,
+    /// The last cut that it wrote, with its date and its totals.
+    last: Option<(Tick, u64, Totals)>,
 }
 
 pub(super) async fn keep(shell: &Shell, archiving: &Archiving) -> Result<Infallible, Error> {
     let (archive, timeline) = (&shell.uploads.reach(archiving).await?, archiving.timeline);
-    let (tokens, code, codeless, totals) = Default::default();
-    let mut writer = Writer { shell, archive, timeline, tokens, code, codeless, totals };
+    let (tokens, code, codeless, last) = Default::default();
+    let mut writer = Writer { shell, archive, timeline, tokens, code, codeless, last };
     let is_current =
         |it: &Progress| it.archiving.as_ref().is_some_and(|it| it.timeline == timeline);
     let mut headed: Option<Instant> = None;
@@ -71,7 +72,7 @@ pub(super) async fn keep(shell: &Shell, archiving: &Archiving) -> Result<Infalli
 impl Writer<'_> {
     async fn write(&mut self, progress: Progress, may_overlap: bool) -> Result<(), Error> {
         let Self { shell, archive, timeline, .. } = *self;
-        let Progress { status, written, resolved, portions, .. } = progress;
+        let Progress { status, written, resolved, portions, whole_ms, .. } = progress;
         let Some((&(first, _), &(last, _))) = resolved.first().zip(resolved.last()) else {
             return Ok(());
         };
@@ -81,8 +82,8 @@ impl Writer<'_> {
         self.tokens = save_tokens(shell, archive, timeline, self.tokens).await?;
         let tokens_revision = self.tokens.unwrap_or_default();
         let sums = async {
-            let totals = self.totals_at(written).await?;
-            Ok::<_, Error>((totals, archive.portions(timeline, &resolved, portions).await?))
+            let before = self.date_and_totals_at(written).await?;
+            Ok::<_, Error>((before, archive.portions(timeline, &resolved, portions).await?))
         };
         let sums = sums.await;
         // No later cut can be written without them.
@@ -91,43 +92,47 @@ impl Writer<'_> {
             Audit::hurry(shell, archive, timeline).await?;
             end_timeline(shell, timeline, loss.to_string()).await;
         }
-        let (mut totals, portions) = sums?;
+        let ((mut date_ms, mut totals), portions) = sums?;
         let mut together = Vec::new();
         for ((tick, cut), portions) in resolved.into_iter().zip(portions) {
-            self.save_code_of(&cut).await?;
+            let whole_ms = whole_ms.get(&tick).copied();
+            self.save_code_of(&cut, whole_ms).await?;
+            archive.note_any_setback(timeline, tick, [date_ms, cut.unix_ms]).await?;
+            date_ms = cut.unix_ms;
             totals.advance(tick, &portions);
             let stored = StoredCut { cut, tokens_revision, totals: totals.clone() };
             // Nothing would show that a timeline's first cut is still missing.
             if may_overlap && (written.is_some() || tick > first) {
-                together.push((tick, stored));
+                together.push((tick, (stored, whole_ms)));
             } else {
-                archive.put(timeline, Name::Cut(tick), [stored]).await?;
+                archive.put_cut(timeline, tick, (stored, whole_ms)).await?;
             }
         }
         archive.put_cuts(timeline, together).await?;
-        self.totals = Some((last, totals));
+        self.last = Some((last, date_ms, totals));
         Ok(())
     }
 
-    async fn totals_at(&mut self, written: Option<Tick>) -> Result<Totals, Error> {
-        let Some(written) = written else { return Ok(Totals::default()) };
-        match self.totals.take().filter(|(tick, _)| *tick == written) {
-            Some((_, totals)) => Ok(totals),
+    async fn date_and_totals_at(&mut self, written: Option<Tick>) -> Result<(u64, Totals), Error> {
+        let Some(written) = written else { return Ok(Default::default()) };
+        match self.last.take().filter(|(tick, ..)| *tick == written) {
+            Some((_, date_ms, totals)) => Ok((date_ms, totals)),
             None => {
-                Ok(self.archive.get::<StoredCut>(self.timeline, Name::Cut(written)).await?.totals)
+                let stored: StoredCut = self.archive.get(self.timeline, Name::Cut(written)).await?;
+                Ok((stored.cut.unix_ms, stored.totals))
             }
         }
     }
 
     /// A cut whose code the store has dropped is in a gap, which lasts until the next that has code.
-    async fn save_code_of(&mut self, cut: &Cut) -> Result<(), Error> {
+    async fn save_code_of(&mut self, cut: &Cut, whole_ms: Option<u64>) -> Result<(), Error> {
         let Self { shell, archive, timeline, .. } = *self;
         if cut.deployment > self.code {
             self.code = cut.deployment;
             if !save_code(shell, archive, timeline, self.code).await? {
                 let reason =
                     format!("deployment {} was replaced before it could be archived", self.code.0);
-                let from_ms = cut.unix_ms.saturating_sub(1);
+                let from_ms = whole_ms.unwrap_or(cut.unix_ms).saturating_sub(1);
                 self.codeless.get_or_insert(Gap { from_ms, to_ms: None, reason });
             } else if let Some(gap) = self.codeless.take() {
                 report(shell, timeline, Gap { to_ms: Some(cut.unix_ms), ..gap }).await;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use leaseflow_archive::feed::{Cursor, Filter, Kept, Lines, Rest, gap_line, spelled_time};
-use leaseflow_archive::{Archive, Error, Name, Start, StoredCut};
+use leaseflow_archive::{Archive, Error, Name, Start, StoredCut, unless_lost};
 use leaseflow_protocol::SnapshotEpoch;
 use leaseflow_protocol::archive::{ArchiveRequest, Progress};
 use leaseflow_protocol::request::{Code, Problem};
@@ -46,6 +46,8 @@ pub(crate) struct Reader {
     cuts: BoxStream<'static, Result<Box<Lines>, Error>>,
     /// The rest of the cut that has been begun.
     cut: Option<Box<Lines>>,
+    /// The rest of the commits in the gap that it has come to, once it has looked for those.
+    leftovers: Option<BoxStream<'static, Result<Vec<u8>, Error>>>,
     /// For the lines that were last given, until more are asked for.
     loan: Loan,
 }
@@ -121,8 +123,21 @@ impl Reader {
         let (end, cuts) =
             ((!follows).then(|| (now.timeline, now.tick_max())), stream::empty().boxed());
         let (cut, loan) = (None, shell.limits.feed_lines.lend(connection, Purpose::Stream));
-        let (url, is_over) = (now.url, false);
-        Ok(Some(Self { shell, archive, url, cursor, filter, end, times, is_over, cuts, cut, loan }))
+        let (url, is_over, leftovers) = (now.url, false, None);
+        Ok(Some(Self {
+            shell,
+            archive,
+            url,
+            cursor,
+            filter,
+            end,
+            times,
+            is_over,
+            cuts,
+            cut,
+            leftovers,
+            loan,
+        }))
     }
 
     /// Some whole lines, unless it has ended.
@@ -172,8 +187,8 @@ impl Reader {
             let now = if_on(archiving.filter(|now| now.url == self.url))?;
             let has_ended = now.timeline != timeline;
             let last = if has_ended { self.archive.last_tick(timeline).await? } else { written };
-            let Some(last) = last.filter(|last| *last >= tick) else {
-                return if has_ended { self.cross_gap().await } else { Ok(None) };
+            let Some(last) = last.filter(|last| *last >= self.cursor.tick()) else {
+                return if has_ended { self.leave_timeline().await } else { Ok(None) };
             };
             self.cuts = self.archive.feed(self.cursor, last, self.filter.clone()).fuse().boxed();
         }
@@ -182,14 +197,11 @@ impl Reader {
     async fn step(&mut self) -> Result<Option<(Vec<u8>, Rest)>, Error> {
         self.loan.resize(0, LINES_BYTES_MAX);
         let cut = match self.cut.take() {
-            None => self.cuts.next().await.transpose()?,
+            None => self.next_cut().await?,
             begun => begun,
         };
         let Some(cut) = cut else { return Ok(None) };
-        if cut.unix_ms > self.times.until_ms {
-            self.is_over = true;
-            return Ok(None);
-        } else if self.times.since_ms.is_some_and(|since_ms| cut.unix_ms < since_ms) {
+        if self.times.since_ms.is_some_and(|since_ms| cut.unix_ms < since_ms) {
             // That time was yet to come.
             let after = Cursor::after(self.cursor.timeline, self.cursor.tick());
             return Ok(Some((vec![b'\n'], Rest::After(after))));
@@ -202,9 +214,56 @@ impl Reader {
         cut.step().await.map(Some)
     }
 
+    /// The next that is at hand, and dated by the last time that is wanted. It fails if a later one may
+    /// have commits from well before that time.
+    async fn next_cut(&mut self) -> Result<Option<Box<Lines>>, Error> {
+        while let Some(cut) = self.cuts.next().await.transpose()? {
+            let (timeline, tick) = (self.cursor.timeline, self.cursor.tick());
+            let until_ms = self.times.until_ms;
+            if cut.unix_ms <= until_ms {
+                return Ok(Some(cut));
+            } else if self
+                .archive
+                .check_stands_for(timeline, [tick.previous(), tick], until_ms)
+                .await?
+            {
+                self.is_over = true;
+                break;
+            }
+            self.cursor = Cursor::after(timeline, tick);
+        }
+        Ok(None)
+    }
+
+    /// A primary that was replaced first gives what it has of the gap, which its standby lacks.
+    async fn leave_timeline(&mut self) -> Result<Option<Vec<u8>>, Problem> {
+        let view = self.shell.standing.borrow().view.clone();
+        if self.leftovers.is_none() && view.is_replaced() {
+            let next = timeline_after(&self.archive, self.cursor.timeline).await?;
+            // Until then some are only in the journals of tenures that have ended.
+            let Some((_, start, first_ms)) = next.filter(|_| view.unarchived.is_empty()) else {
+                return Ok(None);
+            };
+            if first_ms <= self.times.until_ms {
+                let (first, filter) = ((start.first, first_ms), self.filter.clone());
+                self.leftovers = Some(self.archive.leftovers(self.cursor, first, filter).await?);
+            }
+        }
+        if let Some(leftovers) = &mut self.leftovers
+            && let Some(lines) = leftovers.next().await
+        {
+            return Ok(Some(lines?));
+        }
+        self.leftovers = None;
+        self.cross_gap().await
+    }
+
     async fn cross_gap(&mut self) -> Result<Option<Vec<u8>>, Problem> {
-        let before = Tick(self.cursor.tick().0.saturating_sub(1));
-        let from_ms = time_of(&self.archive, self.cursor.timeline, before).await?.unwrap_or(0);
+        // A leftover's cursor is past the last cut.
+        let last = self.archive.last_tick(self.cursor.timeline).await?.unwrap_or_default();
+        let before = last.min(self.cursor.tick().previous());
+        let before = unless_lost(self.archive.dating(self.cursor.timeline, before).await)?;
+        let from_ms = before.map_or(0, |it| it.whole_ms);
         let next = timeline_after(&self.archive, self.cursor.timeline).await?;
         Ok(next.map(|(timeline, Start { first, reason }, to_ms)| {
             (self.cursor, self.cuts) = (Cursor::after(timeline, first), stream::empty().boxed());

@@ -96,6 +96,8 @@ impl Driver {
             cache_bytes_max: shell.config.cache_mib.saturating_mul(1 << 20),
             ..leaseflow_engine::Config::new(profile)
         };
+        config.archive_bytes_max =
+            shell.config.archive_bytes_max.unwrap_or(config.archive_bytes_max);
         if shell.store.has_durable_claims() {
             // That store is PostgreSQL, where SQL would show a split value as null.
             config.split_runs_per_second_min = None;

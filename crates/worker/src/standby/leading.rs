@@ -96,8 +96,7 @@ async fn tidy(source: &Source<'_>) -> Result<Infallible, Problem> {
         if loaded == before || followed.cut_of(loaded) < followed.good_from {
             continue;
         }
-        let cut = source.cut(followed.cut_of(loaded)).await?;
-        source.tell(StandbyRequest::Reached(cut.unix_ms)).await;
+        let cut = source.reach(followed.cut_of(loaded)).await?;
         if source.token_of(loaded) > source.token_of(std::mem::replace(&mut before, loaded)) {
             source.advance(loaded).await?;
         }

@@ -11,7 +11,7 @@ use leaseflow_promotion::ending;
 use leaseflow_protocol::archive::Cut;
 use leaseflow_protocol::membership::{Note, View};
 use leaseflow_protocol::request::{Code, Problem};
-use leaseflow_protocol::standby::{Promotion, StandbyRequest};
+use leaseflow_protocol::standby::Promotion;
 use leaseflow_protocol::store::{MetaRequest, Reply, Request};
 use leaseflow_protocol::{AfterImage, IdWindow, Key, Space, Value};
 use parking_lot::Mutex;
@@ -25,8 +25,7 @@ const CHUNKS: &str = "c/";
 
 pub(super) async fn open(source: &Source<'_>, parts: u64) -> Result<(), Problem> {
     let Source { shell, archive, followed, .. } = source;
-    let cut = source.cut(followed.cut_of(parts)).await?;
-    source.tell(StandbyRequest::Reached(cut.unix_ms)).await;
+    let cut = source.reach(followed.cut_of(parts)).await?;
     let following = source.following().await;
     let is_whole = following.promotion == Promotion::Concluded { is_whole: true };
     if let Err(error) =

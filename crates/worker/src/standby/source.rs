@@ -75,6 +75,14 @@ impl<'a> Source<'a> {
         Ok(self.archive.get::<StoredCut>(self.followed.timeline, Name::Cut(tick)).await?.cut)
     }
 
+    /// Tells the store that all is loaded through this cut, and gives the cut.
+    pub(super) async fn reach(&self, tick: Tick) -> Result<Cut, Error> {
+        let dating = self.archive.dating(self.followed.timeline, tick);
+        let (cut, dating) = tokio::try_join!(self.cut(tick), dating)?;
+        self.tell(StandbyRequest::Reached(dating.whole_ms)).await;
+        Ok(cut)
+    }
+
     /// The number of the base's page in this place.
     pub(super) async fn page(&self, place: u64) -> Result<u64, Error> {
         let Followed { url, timeline, after, .. } = self.followed;

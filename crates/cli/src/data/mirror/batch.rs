@@ -16,6 +16,8 @@ const SPELLED: char = '␀';
 pub(super) struct Line {
     pub cursor: String,
     pub resolved: Option<String>,
+    #[serde(rename = "wholeUntil")]
+    pub whole_until: Option<String>,
     pub gap: Option<Gap>,
     at: Option<String>,
     workflow: Option<String>,

@@ -190,7 +190,7 @@ impl Mirror<'_> {
                 return Err(Broken(gap.reason).into());
             } else if line.resolved.is_some() {
                 lane.cursor = line.cursor.parse()?;
-                return Ok(line.resolved);
+                return Ok(line.whole_until.or(line.resolved));
             }
             self.batch.take_line(line)?;
             self.grow(bytes).await?;

@@ -104,7 +104,8 @@ async fn settings_of(archive: &Archive, moment: &Moment) -> Result<Settings> {
     let cut = &moment.cut.cut;
     let code = archive.code(moment.timeline, cut.deployment).await?;
     let tokens = archive.tokens().await?.tokens;
-    Ok(Settings { unix_ms: cut.unix_ms, code, id_window: cut.id_window, tokens })
+    let unix_ms = archive.dating(moment.timeline, moment.tick).await?.state_ms();
+    Ok(Settings { unix_ms, code, id_window: cut.id_window, tokens })
 }
 
 /// The parts of one moment.

@@ -68,6 +68,6 @@ async fn a_cursor_of_the_feed_names_the_last_cut_before_it() {
         let said = beside(&lab.api, &["restore", "--check", &lab.url, &to]).await.stderr;
         said.trim_end().rsplit_once("until ").unwrap_or_else(|| panic!("{said}")).1.to_owned()
     };
-    assert_eq!(until(cut).await, cut["resolved"]);
+    assert_eq!(until(cut).await, *cut.get("wholeUntil").unwrap_or(&cut["resolved"]));
     assert!(until(&lines[payment]).await < until(cut).await);
 }

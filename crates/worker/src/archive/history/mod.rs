@@ -17,7 +17,7 @@ use std::str::FromStr;
 use futures::TryStreamExt;
 use leaseflow_archive::feed::{Cursor, Kept, spelled_time};
 use leaseflow_archive::index::Visit;
-use leaseflow_archive::{Archive, Error, Name, StoredCut, unless_lost};
+use leaseflow_archive::{Archive, Dating, Error, Name, StoredCut, unless_lost};
 use leaseflow_protocol::Key;
 use leaseflow_protocol::archive::Progress;
 use leaseflow_protocol::collection::is_collection;
@@ -76,8 +76,7 @@ impl Source {
                 && kept.timeline == timeline
                 && kept.last.0 < written
             {
-                let StoredCut { cut, .. } = self.archive.get(timeline, Name::Cut(written)).await?;
-                kept.last = (written, cut.unix_ms);
+                kept.last = (written, self.archive.dating(timeline, written).await?.whole_ms);
                 return Ok(());
             } else if written.map(|written| (timeline, written)) > self.last() {
                 self.kept = self.archive.kept((timeline, written)).await?;
@@ -90,7 +89,7 @@ impl Source {
         }
     }
 
-    /// Whether it has every cut that is dated by then, and had begun.
+    /// Whether it has every commit from until then that had begun.
     fn is_whole_until(&self, until_ms: u64) -> bool {
         self.last() >= Some(self.end) || self.kept.last().is_some_and(|it| it.last.1 > until_ms)
     }
@@ -199,9 +198,9 @@ impl Reader {
         let place = place.filter(|place| all[*place].first.0 < self.cursor.tick());
         let mut left = all[place.ok_or_else(|| not_kept(&all))?..].iter().peekable();
         while let Some(kept) = left.next() {
-            let last = match kept.last {
-                (last, last_ms) if last_ms <= until_ms => last,
-                _ => self.source.archive.last_cut_by(kept, until_ms).await?,
+            let last = match until_ms {
+                u64::MAX => kept.last.0,
+                _ => self.source.archive.cut_at(kept, until_ms).await?,
             };
             let (timeline, end) = self.source.end;
             self.read_through(if kept.timeline == timeline { last.min(end) } else { last }).await?;
@@ -225,7 +224,8 @@ impl Reader {
             match taken.await {
                 Err(loss) if loss.is_loss() => {
                     archive.identity().await?;
-                    let [from, to] = [tick.previous(), tick].map(|it| self.date_near(it));
+                    let from = self.date_near(tick.previous(), |it| it.whole_ms);
+                    let to = self.date_near(tick, |it| it.unix_ms);
                     let times = [from.await?, to.await?];
                     self.note_gap(Cursor::after(timeline, tick), times, &loss.to_string()).await?;
                 }
@@ -236,13 +236,13 @@ impl Reader {
     }
 
     /// That of a cut, or if that is lost a reckoning from the timeline's last.
-    async fn date_near(&self, tick: Tick) -> Result<u64, Error> {
+    async fn date_near(&self, tick: Tick, time: fn(Dating) -> u64) -> Result<u64, Error> {
         let timeline = self.cursor.timeline;
-        let stored = self.source.archive.get::<StoredCut>(timeline, Name::Cut(tick)).await;
+        let stored = self.source.archive.dating(timeline, tick).await;
         let kept = self.source.kept.iter().find(|kept| kept.timeline == timeline);
         let (last, last_ms) = kept.map(|kept| kept.last).unwrap_or_default();
         let reckoned_ms = last_ms.saturating_sub(last.end_ms().saturating_sub(tick.end_ms()));
-        Ok(unless_lost(stored)?.map_or(reckoned_ms, |stored| stored.cut.unix_ms))
+        Ok(unless_lost(stored)?.map_or(reckoned_ms, time))
     }
 
     async fn take(
@@ -322,7 +322,7 @@ pub(crate) async fn value_at(shell: &Shell, key: Key, at_ms: u64) -> Result<Past
         let [from, to] = [kept.last.1, later[1].first.1].map(spelled_time);
         return refused(format!("the archive has a gap from {from} to {to}; choose another time"));
     }
-    let tick = source.archive.last_cut_by(kept, at_ms).await?;
+    let tick = source.archive.cut_at(kept, at_ms).await?;
     match source.past((kept.timeline, tick)).value(&key).await? {
         None => refused(
             "the archive had no base yet at that time; see `leaseflow archive status`".into(),

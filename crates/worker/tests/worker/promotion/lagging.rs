@@ -9,7 +9,7 @@ use crate::queues::Failing;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_primary_with_a_backlog_stops_at_once_and_is_waited_for_until_it_has_uploaded_all() {
-    let pair = Pair::start().await;
+    let pair = Pair::bounded().await;
     let (blocked, Pair { old, new, folder }) = (pair.build_a_backlog().await, &pair);
     let refusal = new.node.client.promote().await.unwrap_err();
     assert!(refusal.to_string().contains("falling further"), "{refusal}");
@@ -28,7 +28,7 @@ async fn a_primary_with_a_backlog_stops_at_once_and_is_waited_for_until_it_has_u
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_archive_of_a_primary_that_is_yielding_cannot_be_stopped() {
-    let pair = Pair::start().await;
+    let pair = Pair::bounded().await;
     let (blocked, Pair { old, new, folder }) = (pair.build_a_backlog().await, &pair);
     claim(folder.path(), &new.store).await;
     eventually(async || is_refused(&old.node, "/readyz").await).await;
@@ -47,7 +47,7 @@ async fn the_archive_of_a_primary_that_is_yielding_cannot_be_stopped() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_worker_that_is_stopped_with_a_backlog_leaves_nothing_out_of_the_archive() {
-    let pair = Pair::start().await;
+    let pair = Pair::bounded().await;
     let blocked = pair.build_a_backlog().await;
     let Pair { old, new, folder: _folder } = pair;
     let stopping = tokio::spawn(old.node.worker.shutdown());

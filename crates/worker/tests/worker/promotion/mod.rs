@@ -5,6 +5,7 @@ mod incarnations;
 mod lagging;
 mod later_shards;
 mod leases;
+mod leftovers;
 mod reopening;
 
 use std::fs;
@@ -12,12 +13,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
-use leaseflow_protocol::archive::{ArchiveRequest, Progress, Setting};
+use leaseflow_protocol::archive::{ArchiveRequest, Progress, Report, Setting};
 use leaseflow_protocol::load::{LoadStage, LoadStep};
 use leaseflow_protocol::standby::{Consent, Stage};
 use leaseflow_protocol::store::{
     Incarnation, Layout, MetaRequest, PendingReply, RecordRequest, Reply, Request, Store,
 };
+use leaseflow_worker::Config;
 use tempfile::TempDir;
 
 use crate::fixture::{Node, TestStore, cluster, config, eventually, join};
@@ -70,7 +72,21 @@ impl Drop for Blocked {
 
 impl Pair {
     async fn start() -> Self {
-        let ((store, [node]), folder) = (cluster().await, tempfile::tempdir().unwrap());
+        let (store, [node]) = cluster().await;
+        Self::of(store, node).await
+    }
+
+    /// Its primary keeps only 5 MiB in its journal for the archive.
+    async fn bounded() -> Self {
+        let store = TestStore::new();
+        let config = Config { archive_bytes_max: Some(10 << 20), ..config("worker-0") };
+        let node = join(&store, config).await;
+        crate::fixture::deploy_workflows(&node).await;
+        Self::of(store, node).await
+    }
+
+    async fn of(store: Arc<TestStore>, node: Node) -> Self {
+        let folder = tempfile::tempdir().unwrap();
         let (old, store) = (Site { store, node }, TestStore::new());
         let new = Site { node: join(&store, config("new")).await, store };
         let url = format!("file://{}", folder.path().display());
@@ -116,6 +132,12 @@ impl Pair {
         }
         self.old.node.add(&["last"]).await;
         let_pass(&self.old.store, 13_000).await;
+        let timeline = progress(&self.old.store).await.archiving.unwrap().timeline;
+        let (tenure, (tick, uploaded, segments)) =
+            (self.old.node.tenure().await, Default::default());
+        let ask = ArchiveRequest::Report(Report { timeline, tenure, tick, uploaded, segments });
+        let reply = tell(&self.old.store, ask).await;
+        assert!(matches!(reply, Reply::Archived { uploaded: it, .. } if it.exposed > it.closed));
         blocked
     }
 }
