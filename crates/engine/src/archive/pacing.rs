@@ -1,11 +1,11 @@
 //! Holding work back while it outruns an archive that is sound, so that a burst makes no gap.
 //!
-//! A tenure may journal, each second, as much as its backlog has room for. So the backlog nears its bound
+//! A tenure may journal, in each tenth of a second, as much as its backlog has room for. So the backlog nears its bound
 //! ever more slowly, and never passes it. Work then waits as it does for a full journal, and the excess
 //! is refused. An archive that is late holds nothing back, since no commit may wait for it.
 
 /// The room is used up at this pace,
-const FILLING_MS: u64 = 1000;
+const FILLING_MS: u64 = 100;
 /// but for this share of the bound, which is for jobs that have run and for the least pace.
 const RESERVE_SHARE: usize = 8;
 /// Thousands of small commits a second go on whatever the backlog.
