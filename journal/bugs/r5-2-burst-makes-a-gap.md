@@ -13,4 +13,4 @@
 **What it cost.** By reckoning, one worker sustains about 224 MiB divided by the time of a tick and its upload. We first spread the room over a whole second, which would have halved that. If the bucket hangs, a worker that journals over about 18 MB a second is slowed for a few seconds, until its upload counts as late.
 Each poll of the engine does a few more comparisons while the archive is on. We did not measure that.
 
-**Tests.** `a_burst_that_outruns_a_sound_archive_is_held_back_and_makes_no_gap` and `an_archive_that_is_slow_or_out_holds_no_payment_back`.
+**Tests.** `a_burst_that_outruns_a_sound_archive_is_held_back_and_makes_no_gap`, `a_burst_of_many_times_what_may_wait_for_the_archive_makes_no_gap` and `an_archive_that_is_slow_or_out_holds_no_payment_back`.

@@ -1,4 +1,4 @@
-//! Making the archive's bases.
+//! Making the archive's bases, and keeping up with a burst.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -8,9 +8,10 @@ use leaseflow_archive::{Archive, Base, Moment, Name, Pair, StoredCut};
 use leaseflow_protocol::archive::Setting;
 use leaseflow_protocol::store::{MetaRequest, RecordRequest, Request, Store};
 use leaseflow_protocol::{Space, Value};
+use leaseflow_worker::Config;
 use parking_lot::Mutex;
 
-use crate::fixture::{Node, TestStore, cluster, config, eventually};
+use crate::fixture::{Node, TestStore, cluster, config, deploy_workflows, eventually, join};
 use crate::promotion::progress;
 use crate::queues::Failing;
 
@@ -80,4 +81,24 @@ async fn a_keeper_that_is_late_with_a_base_leaves_the_one_that_another_has_writt
     store.scans_stuck.store(false, SeqCst);
     eventually(async || node.client.archive().await.unwrap().has_base()).await;
     assert_eq!(archive.get(timeline, Name::Base(after)).await, Ok(first));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_burst_of_many_times_what_may_wait_for_the_archive_makes_no_gap() {
+    let (store, folder) = (TestStore::new(), tempfile::tempdir().unwrap());
+    let node = join(&store, Config { archive_bytes_max: Some(4 << 20), ..config("bounded") }).await;
+    deploy_workflows(&node).await;
+    let url = format!("file://{}", folder.path().display());
+    node.client.start_archive(&Setting { url, keep_ms: u64::MAX }).await.unwrap();
+    eventually(async || node.client.archive().await.unwrap().has_base()).await;
+    let padding = format!("{:?}", "x".repeat(50_000));
+    let write = async |_| {
+        for _ in 0..100 {
+            node.client.run("echo", &*padding).await.unwrap();
+        }
+    };
+    futures::future::join_all((0..4).map(write)).await;
+    let due = Some(progress(&store).await.archiving.unwrap().tick_max());
+    eventually(async || progress(&store).await.written > due).await;
+    assert_eq!(progress(&store).await.status.gaps, []);
 }
