@@ -193,7 +193,7 @@ impl Mirror<'_> {
                 return Err(Broken(gap.reason).into());
             } else if line.resolved.is_some() {
                 lane.cursor = line.cursor.parse()?;
-                return Ok(line.resolved);
+                return Ok(line.whole_until.or(line.resolved));
             }
             self.batch.take_line(line, is_logged)?;
             self.grow(bytes).await?;
