@@ -55,6 +55,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [Proving that a replica is of its group's history](proving-a-history.md)
 - [Disks that fill](full-disks.md): refusing writes in time
 - [Starting a replica whose disk may be old](start-up-rule.md)
+- [Which history the placement map is of](rulings.md)
 - [A clean reboot beside a dead node](deposits.md)
 - [Workers as witnesses of what was committed](witnesses.md)
 - [Damage that a node could not get past](damaged-disks.md), and [a shortage that was taken for damage](shortages.md)

@@ -92,6 +92,8 @@ impl ClusterVersion {
     pub const STREAMS: Self = Self(26);
     /// A candidate asks for a vote on the connection of its pre-vote.
     pub const ONE_DIAL_ELECTIONS: Self = Self(26);
+    /// A store that goes on without some nodes gives up what only their placement maps say.
+    pub const RULINGS: Self = Self(27);
     /// The last release's. A worker serves no earlier one: it raises such a cluster to this first.
     pub const OLDEST_SERVED: Self = Self(26);
     /// The last of these.

@@ -43,7 +43,7 @@ impl Client {
         // Nodes that differ may be cut off from each other, and the latest be only a few of them.
         if !met.is_empty() {
             met.into_iter().for_each(|other| directory.learn(other.placement));
-            directory.survey().await;
+            directory.swap_with_all().await;
         }
         Ok(Self::over(directory).bound_to_incarnation())
     }

@@ -110,6 +110,11 @@ impl Context {
 
     /// Learns all that any node knows. Returns those that did not answer, and have not left.
     pub(crate) async fn consult_everyone(&self) -> io::Result<Nodes> {
+        Ok(&self.ask_everyone().await? - &self.departed())
+    }
+
+    /// The same, but returns those that have left too.
+    pub(crate) async fn ask_everyone(&self) -> io::Result<Nodes> {
         let (mut consulted, mut silent) = (Nodes::new(), Nodes::new());
         // An empty disk knows only the initial nodes, whose placement maps may name others to ask.
         while let unconsulted = &self.other_nodes() - &consulted
@@ -118,7 +123,6 @@ impl Context {
             silent.extend(self.exchange_placements(&unconsulted).await?);
             consulted.extend(unconsulted);
         }
-        silent.retain(|node| !self.directory.placement().has_left(self.identity.shape, *node));
         Ok(silent)
     }
 
@@ -164,8 +168,15 @@ impl Context {
         let (saving, directory) =
             (self.saving_placement.clone().lock_owned().await, &self.directory);
         let mut placement = PlacementMap::clone(&directory.placement());
+        let keeps_its_history = placement.ruling < news.ruling
+            && news.ruling.heard.contains(&self.identity.index)
+            && !placement.creation.conflicts_with(&news.creation);
+        if keeps_its_history {
+            placement.ruling = news.ruling.clone();
+        }
+        let is_news = placement.merge(news) || keeps_its_history;
         // Whoever has such a floor turns this node away, and says why.
-        if !placement.merge(news) || placement.version_floor() > directory.versions.newest {
+        if !is_news || placement.version_floor() > directory.versions.newest {
             return Ok(());
         }
         self.note_strangers(&placement)?;

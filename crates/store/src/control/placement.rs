@@ -1,9 +1,9 @@
 //! Where each group's replicas are now, as far as one process has heard.
 //!
 //! The truth is in each group's own log. A [`PlacementMap`] copies only what has been
-//! committed there, so it may be behind but is never wrong, and two placement maps merge
-//! by keeping the later of each entry. It finds peers and leaders, and tells a node
-//! which replicas to run. It never counts a vote or an acknowledgement.
+//! committed there, so two placement maps of one history merge by keeping the later of each entry.
+//! Between two histories, a [ruling](crate::rollback::rulings) decides. The map finds peers and leaders,
+//! and tells a node which replicas to run. It never counts a vote or an acknowledgement.
 //!
 //! It also carries the store's [incarnation](crate::rollback::incarnation), its
 //! [creation](crate::rollback::creation) and its [version](crate::control::upgrade) to every node.
@@ -22,6 +22,7 @@ use crate::consensus::LogId;
 use crate::control::splits::key_range::{Copies, KeyRange, Stage};
 use crate::membership::{FIRST_LOG_ID, Membership, Nodes};
 use crate::rollback::creation::Creation;
+use crate::rollback::rulings::Ruling;
 use crate::shape::{Group, NodeIndex, Shape, Tier};
 
 /// Where a node says that it can be reached. It raises the revision when that changes.
@@ -88,6 +89,12 @@ pub struct PlacementMap {
     pub excused: Nodes,
     #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
     pub pause: Pause,
+    /// Which history the groups, the moves and the operators' wishes are of.
+    #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
+    pub ruling: Ruling,
+    /// The nodes that each group has gone on without, and the term that it then skipped to.
+    #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
+    pub given_up: BTreeMap<Group, BTreeMap<NodeIndex, u64>>,
     /// The latest that has been drawn. Zero where none is known.
     pub incarnation: Incarnation,
     /// Which store all of this is about.
@@ -147,13 +154,38 @@ impl PlacementMap {
         Self { desired: key_range.desired.clone(), added: added.collect(), ..Self::default() }
     }
 
+    /// Drops all that holds only in one history of the store.
+    pub(crate) fn forget_history(&mut self) {
+        (self.added, self.moved, self.given_up, self.ruling) = Default::default();
+        (self.desired, self.dismissed, self.admissions, self.excused) = Default::default();
+    }
+
+    /// What a client may tell a node, though the store may have gone back since it heard it.
+    pub(crate) fn hearsay(&self) -> Self {
+        let mut hearsay = Self { incarnation: Incarnation::default(), ..self.clone() };
+        hearsay.forget_history();
+        hearsay
+    }
+
+    /// Whether it is one piece of a process's own news, and not the whole of some process's map.
+    fn is_excerpt(&self) -> bool {
+        self.addresses.is_empty() && self.incarnation == Incarnation::default()
+    }
+
     /// Says whether there was any news in `other`.
-    pub(crate) fn merge(&mut self, other: Self) -> bool {
+    pub(crate) fn merge(&mut self, mut other: Self) -> bool {
         if self.creation.conflicts_with(&other.creation) {
             return false;
         }
+        let mut is_news = self.ruling < other.ruling;
+        if is_news {
+            self.forget_history();
+            self.ruling = other.ruling.clone();
+        } else if other.ruling < self.ruling && !other.is_excerpt() {
+            other.forget_history();
+        }
         let incarnation = self.incarnation_with(&other);
-        let mut is_news = std::mem::replace(&mut self.incarnation, incarnation) != incarnation;
+        is_news |= std::mem::replace(&mut self.incarnation, incarnation) != incarnation;
         is_news |= self.merge_versions(&other);
         is_news |= self.creation.merge(other.creation);
         is_news |= !other.created_again.is_subset(&self.created_again);
@@ -175,6 +207,9 @@ impl PlacementMap {
             is_news |= self.boots.insert(node, later) != Some(later);
         }
         is_news |= keep_later(&mut self.added, other.added);
+        for (group, nodes) in other.given_up {
+            is_news |= keep_later(self.given_up.entry(group).or_default(), nodes);
+        }
         let founded = Some(FIRST_LOG_ID);
         for (group, membership) in other.moved {
             if self.moved.get(&group).map_or(founded, |known| known.since) < membership.since {

@@ -18,15 +18,22 @@ use crate::shape::Group;
 use crate::state_machine::Saved;
 
 impl Context {
-    pub(crate) fn recall_groups(&self) -> io::Result<()> {
+    /// Returns the groups that it has left out. A map that has a [ruling](crate::rollback::rulings)
+    /// was not lost, so they are of a history that was given up.
+    pub(crate) fn recall_groups(&self) -> io::Result<Vec<Group>> {
         let (shape, known) = (self.identity.shape, self.directory.placement());
         let groups = (0..SPREAD_GROUPS_MAX)
             .flat_map(|number| [Group::Journals(number), Group::Records(Shard(number))])
             .filter(|group| shape.parent_of(*group).is_some() && !known.added.contains_key(group));
+        let mut disowned = Vec::new();
         for group in groups {
             let header = self.disk.header(group)?;
             // With no vote, it has only its first entry, or was being erased.
             if header.vote.is_none() || header.last.is_none() {
+                continue;
+            }
+            if known.ruling.is_made() {
+                disowned.push(group);
                 continue;
             }
             let membership = match Saved::peek(&*self.disk, group)?.last_membership {
@@ -42,7 +49,7 @@ impl Context {
             self.directory
                 .learn(PlacementMap { added, ..PlacementMap::of_group(group, membership) });
         }
-        Ok(())
+        Ok(disowned)
     }
 
     fn first_membership(&self, group: Group) -> io::Result<StoredMembershipOf<Types>> {

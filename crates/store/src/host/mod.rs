@@ -19,6 +19,7 @@ use std::time::Duration;
 
 use futures::future::{OptionFuture, join_all};
 use futures::{FutureExt, Stream, StreamExt, stream};
+use itertools::Itertools;
 use leaseflow_protocol::version::Program;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc::{self, Sender};
@@ -100,7 +101,8 @@ impl Host {
         let syncs = committers.iter().map(|it| it.syncing.clone()).collect();
         directory.learn(disk.placement());
         marker.map(|marker| context.inherit_notes(marker)).transpose()?;
-        context.recall_groups()?;
+        let disowned = context.recall_groups()?;
+        context.boot.departed_before.get_or_init(|| context.departed());
         context.draw_first_incarnation()?;
         for group in directory.groups().into_iter().filter(|group| context.has_moved_away(*group)) {
             // It was being erased, or never took part.
@@ -112,7 +114,7 @@ impl Host {
         let (slots, claim_connections, gateway) = Default::default();
         let host =
             Self { context, queues, syncs, marks, marking, slots, claim_connections, gateway };
-        for slot in host.add_slots() {
+        for slot in host.add_slots(disowned) {
             if host.is_wanted(&slot, host.has_voted(slot.group)?) {
                 host.open_replica(&slot)?;
             }
@@ -124,10 +126,12 @@ impl Host {
         self.context.metrics.note_filters(&self.context.cache_budget, config);
     }
 
-    /// Makes room for the groups that are new to the placement map, and returns those slots.
-    fn add_slots(&self) -> Vec<Arc<ReplicaSlot>> {
+    /// Makes room for the groups that are new to the placement map, and for the `disowned`, which it
+    /// lacks. Returns those slots.
+    fn add_slots(&self, disowned: Vec<Group>) -> Vec<Arc<ReplicaSlot>> {
         let mut slots = self.slots.write().expect("nothing panics while it holds the slots");
         let mut groups = self.context.directory.groups();
+        groups.extend(disowned);
         groups.retain(|group| !slots.contains_key(group));
         // A leader does most of a group's work, so those that it is to lead are dealt out first.
         // In their own order they would be every third, and could all fall to one thread.
@@ -276,7 +280,7 @@ impl Host {
                         tracing::debug!(%error, "a connection ended");
                     }
                 }
-                _ = checks.tick() => unrun = self.add_slots(),
+                _ = checks.tick() => unrun = self.add_slots(Vec::new()),
                 Some(mut caller) = callers.next(), if connections.len() < CONNECTIONS_MAX => {
                     caller.is_in_reserve = connections.len() >= CLIENT_CONNECTIONS_MAX;
                     connections.spawn(self.clone().serve(caller, streams.clone()));
@@ -291,6 +295,8 @@ impl Host {
         let has_stopped =
             |group| self.replica(group).is_some_and(|replica| replica.fork().reason().is_some());
         let mut groups = self.context.directory.groups();
+        let disowned = self.slots().keys().filter(|it| !groups.contains(it)).copied().collect_vec();
+        groups.extend(disowned);
         groups.retain(|group| self.context.is_member_of(*group) || has_stopped(*group));
         let replicas: Vec<_> = groups.into_iter().map(|group| self.replica(group)).collect();
         let longest_sync =

@@ -156,8 +156,11 @@ impl Directory {
 
     /// Ends once the placement map names any other.
     pub(crate) async fn outlive(&self, incarnation: Incarnation) {
-        let mut placement = self.placement.subscribe();
-        placement.wait_until(|placement| placement.incarnation != incarnation).await.ok();
+        self.await_placement(|placement| placement.incarnation != incarnation).await;
+    }
+
+    pub(crate) async fn await_placement(&self, holds: impl Fn(&PlacementMap) -> bool + Send) {
+        self.placement.subscribe().wait_until(move |placement| holds(placement)).await.ok();
     }
 
     pub fn membership(&self, group: Group) -> Membership {
@@ -378,16 +381,22 @@ impl Directory {
         join_all(checks).await.into_iter().all(|has_it| has_it)
     }
 
-    /// For a client, whose placement map is only in memory. Learns from each node as it answers,
-    /// and tells it, since a client may remember a move that an old disk does not.
+    /// For a client, whose placement map is only in memory. Learns from each node as it answers.
+    ///
+    /// A client may remember moves and groups that no disk has any more, so it tells of none. It does
+    /// tell of the other nodes, which an old disk must then hear before it goes on.
     pub(crate) async fn survey(&self) {
-        self.swap_with_all().await;
+        self.swap_each(|known| known.hearsay().into()).await;
     }
 
-    /// A survey that gives the nodes which answered.
+    /// Tells each node all that it knows, which must be fresh. Gives the nodes that answered.
     pub(crate) async fn swap_with_all(&self) -> Nodes {
+        self.swap_each(|known| known).await
+    }
+
+    async fn swap_each(&self, told: fn(Arc<PlacementMap>) -> Arc<PlacementMap>) -> Nodes {
         let asking = self.nodes().into_iter().map(async |node| {
-            let theirs = self.swap_placements(node, &self.placement()).await.ok()?;
+            let theirs = self.swap_placements(node, &told(self.placement())).await.ok()?;
             self.adopt_creation(None, node, &theirs);
             self.learn(theirs);
             Some(node)

@@ -79,6 +79,8 @@ pub struct OwnBoot {
     pub is_found_stale: SetOnce<()>,
     /// The nodes that an operator has given up on, and that have not answered since.
     pub given_up: parking_lot::Mutex<Nodes>,
+    /// The nodes that had been removed or replaced when it began.
+    pub departed_before: OnceLock<Nodes>,
     pub notebook: parking_lot::Mutex<Notebook>,
 }
 

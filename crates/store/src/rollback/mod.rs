@@ -10,6 +10,7 @@
 //! | An election | The pre-vote [`log_check`], which also heeds workers as [`witnesses`] |
 //! | An answer | It waits for every voter's disk, or for a [`second_round`] |
 //! | A leader connects | Their logs are compared for [`forks`] |
+//! | An operator gives up on a node | [`rulings`] keep what only it knows out of the placement map |
 //!
 //! What these save in a log is in [`raft::log`](crate::raft::log), and in a table in
 //! [`state_machine`](crate::state_machine).
@@ -23,6 +24,7 @@ pub(crate) mod forks;
 pub(crate) mod incarnation;
 pub(crate) mod log_check;
 pub(crate) mod notes;
+pub(crate) mod rulings;
 pub(crate) mod second_round;
 pub(crate) mod startup;
 pub(crate) mod witnessed;

@@ -33,7 +33,7 @@ pub(super) fn assert_fork_is_found_and_kept(world: &mut World, node: usize) {
 }
 
 /// Only node 0 has a write, since node 1 was put back. It is replaced while it is down.
-fn replaced_with_the_only_copy() -> World {
+pub(super) fn replaced_with_the_only_copy() -> World {
     let mut world = forget(with_a_bystander(1 << 10), [append(1)], 300);
     [1, 2].into_iter().for_each(|node| world.start(node));
     world.run_for(5000);

@@ -24,19 +24,19 @@ use crate::status::Phase;
 use crate::storage::Disk;
 use crate::{Client, GroupCounts, Progress};
 
-const PARENT: Group = Group::Records(Shard(0));
-const CHILD: Group = Group::Records(Shard(1));
+pub(super) const PARENT: Group = Group::Records(Shard(0));
+pub(super) const CHILD: Group = Group::Records(Shard(1));
 const UNREPLICATED: Shape = Shape { nodes: 2, replicas: 1, ..SHAPE };
-const KEYS: usize = 100;
+pub(super) const KEYS: usize = 100;
 /// Ample for a parent to drop its copies, if it may.
 const DROP_MS: u64 = 3000;
 const FIRST_PAGES_MS: u64 = 30;
 
-fn keys() -> impl Iterator<Item = Key> {
+pub(super) fn keys() -> impl Iterator<Item = Key> {
     (0..KEYS).map(|number| Key::user(&number.to_string()))
 }
 
-fn play(world: &mut World, script: impl AsyncFnOnce(Client) + 'static) {
+pub(super) fn play(world: &mut World, script: impl AsyncFnOnce(Client) + 'static) {
     let player = world.add_client(async move |client| script(client).await);
     await_handovers(world, player);
 }

@@ -125,6 +125,7 @@ impl Client {
         loop {
             let nodes = wanted();
             let desired = self.directory.placement().desired.followed_by(nodes);
+            let ruling = self.directory.placement().ruling.clone();
             let mut roll = self.call_roll(&desired.nodes).await?;
             // A command that is refused must change nothing.
             check(&roll)?;
@@ -136,6 +137,10 @@ impl Client {
                 ..PlacementMap::default()
             });
             let untold = self.tell(&desired.nodes - &roll.down.keys().copied().collect()).await;
+            // Nodes that had a later ruling have ignored this.
+            if self.directory.placement().ruling != ruling {
+                continue;
+            }
             if self.directory.placement().desired > desired {
                 return Err(taken_over());
             }

@@ -31,6 +31,7 @@ impl Replica {
         let stake = tokio::select! {
             biased;
             stake = self.peers.fork.wait() => stake,
+            never = self.stop_if_disowned() => match never {},
             failure = self.take_part() => return failure,
             failure = self.release_needless_deposits() => return failure,
         };
@@ -57,6 +58,7 @@ impl Replica {
             self.copy_longer_logs(raft).boxed(),
             self.give_up_longer_logs(raft).boxed(),
             self.publish_placement(raft).boxed(),
+            self.restate_membership(raft).boxed(),
             self.expose_fork(raft).boxed(),
             self.judge_witnesses(raft).boxed(),
             self.raise_children(raft).boxed(),

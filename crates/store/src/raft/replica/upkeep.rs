@@ -215,9 +215,13 @@ impl Replica {
 
     /// The placement map is how other nodes come to hear of a move, or of a child.
     pub(super) async fn publish_placement(&self, raft: &Raft) -> io::Result<Infallible> {
+        // A ruling may drop news that was on its way.
+        let mut published_under = 0;
         loop {
             let committed = raft.metrics().borrow_watched().committed_membership_config.clone();
-            if *committed.log_id() > self.context.directory.membership(self.group).since {
+            if *committed.log_id() > self.context.directory.membership(self.group).since
+                && self.has_a_say()
+            {
                 let moved = PlacementMap::of_group(self.group, Membership::of(&committed));
                 self.context.learn(moved).await?;
             }
@@ -238,8 +242,11 @@ impl Replica {
             let is_current = applied.is_some_and(|it| Some(it.leader_id) == self.leading());
             let key_range = self.machine.key_range();
             let is_founding = key_range.children.iter().any(|it| it.stage == Stage::Founding);
-            let is_news = key_range.revision != self.key_range.borrow_watched().revision;
-            if is_news && (is_current || !is_founding) {
+            let ruling = self.context.directory.placement().ruling.number;
+            let is_news = key_range.revision != self.key_range.borrow_watched().revision
+                || ruling != published_under;
+            if is_news && (is_current || !is_founding) && self.has_a_say() {
+                published_under = ruling;
                 self.context.learn(PlacementMap::of_key_range(&key_range)).await?;
                 self.key_range.send_if_different(key_range);
             }

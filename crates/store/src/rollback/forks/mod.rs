@@ -28,7 +28,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use tokio::sync::SetOnce;
 
 use crate::consensus::{Leadership, LogId};
-use crate::rollback::startup::ABANDONMENT_TERMS;
+use crate::rollback::startup::has_skipped;
 use crate::shape::Group;
 use crate::storage::Stop;
 
@@ -37,8 +37,8 @@ use crate::storage::Stop;
 pub(crate) enum Stake {
     /// Acknowledged writes.
     Writes,
-    /// Writes that an operator has given up on. The store drew an incarnation for them then.
-    AbandonedWrites,
+    /// The same, up to this term. The group has since gone on without some node, which may be this one.
+    WritesBeforeSkip(u64),
     Nothing,
 }
 
@@ -83,9 +83,11 @@ impl Fork {
         committed: LogId,
         leader: Leadership,
     ) -> io::Error {
-        let was_given_up_on =
-            leader.term.saturating_sub(committed.leader_id.term) > ABANDONMENT_TERMS / 2;
-        let stake = if was_given_up_on { Stake::AbandonedWrites } else { Stake::Writes };
+        let term = committed.leader_id.term;
+        let stake = match has_skipped(term, leader.term) {
+            true => Stake::WritesBeforeSkip(term),
+            false => Stake::Writes,
+        };
         self.found(format!("{group} went on without writes applied here"), stake)
     }
 
@@ -114,7 +116,7 @@ impl Fork {
 
     /// Whether one has been found, workers have been told, and nobody wants this replica's log.
     pub(crate) fn is_settled(&self) -> bool {
-        let is_unwanted = self.finding.get().is_some_and(|(_, stake)| *stake != Stake::Writes);
+        let is_unwanted = self.finding.get().is_some_and(|(_, stake)| *stake == Stake::Nothing);
         self.is_told.load(Ordering::Relaxed)
             && (is_unwanted || self.is_given_up.load(Ordering::Relaxed))
     }

@@ -57,9 +57,10 @@ impl Replica {
         self.machine.end_leading();
         context.epochs.set(self.group, None);
         match stake {
-            Stake::Writes => self.announce_stop().await?,
+            // The store drew an incarnation for those writes then.
+            Stake::WritesBeforeSkip(term) if self.was_given_up_after(term).await? => fork.give_up(),
+            Stake::Writes | Stake::WritesBeforeSkip(_) => self.announce_stop().await?,
             Stake::Nothing => self.tell_workers().await?,
-            Stake::AbandonedWrites => {}
         }
         fork.record_told();
         std::future::pending().await

@@ -63,11 +63,16 @@ impl Replica {
                     ?nodes,
                     "an operator gave up on acknowledged writes, so workers will start afresh"
                 );
+                let skipped_to = || {
+                    let term = self.log.header().hard_state().leadership().map_or(0, |it| it.term);
+                    term.saturating_add(ABANDONMENT_TERMS)
+                };
+                context.rule_out(&nodes).await?;
+                self.record_given_up(&nodes, skipped_to()).await?;
                 context.begin_incarnation().await?;
                 context.exchange_placements(&context.other_nodes()).await?;
                 // Or those entries could win later, over all that is written from now on.
-                let term = self.log.header().hard_state().leadership().map_or(0, |it| it.term);
-                take_vote(vote_for_nobody(term.saturating_add(ABANDONMENT_TERMS)), raft).await?;
+                take_vote(vote_for_nobody(skipped_to()), raft).await?;
                 log_check.abandon(&nodes);
             }
         }

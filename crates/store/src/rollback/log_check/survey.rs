@@ -11,7 +11,7 @@ use super::{LEADERLESS_MAX, WAIT_MAX};
 use crate::consensus::LogId;
 use crate::net::{Purpose, Service, within};
 use crate::raft::peer::Peers;
-use crate::rollback::startup::ABANDONMENT_TERMS;
+use crate::rollback::startup::has_skipped;
 
 /// What a silent peer adds to an election, at the voter and again at the candidate.
 const SURVEY_TIMEOUT: Duration = Duration::from_millis(200);
@@ -56,9 +56,7 @@ impl Peers {
     /// Unless the group has since skipped terms, as it does when an operator gives writes up.
     fn last_witnessed(&self) -> Option<LogId> {
         let term = self.log.header().hard_state().leadership().map_or(0, |it| it.term);
-        let is_given_up =
-            |id: &LogId| term.saturating_sub(id.leader_id.term) > ABANDONMENT_TERMS / 2;
-        self.witnessed.latest().filter(|id| !is_given_up(id))
+        self.witnessed.latest().filter(|id| !has_skipped(id.leader_id.term, term))
     }
 
     async fn survey(&self) {

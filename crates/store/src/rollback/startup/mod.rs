@@ -34,6 +34,11 @@ pub(crate) const ABANDONMENT_TERMS: u64 = 1 << 20;
 /// neither steps down nor campaigns, and its group would never serve again.
 pub(crate) const NOBODY: NodeIndex = NodeIndex::MAX;
 
+/// Whether a group has gone on without some node between these two terms.
+pub(crate) fn has_skipped(earlier: u64, later: u64) -> bool {
+    later.saturating_sub(earlier) > ABANDONMENT_TERMS / 2
+}
+
 /// What a replica says of itself. It counts only if it was asked for since this start.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(remote = "Self")]
@@ -95,8 +100,14 @@ pub(crate) struct CatchUpTarget {
 }
 
 impl CatchUpTarget {
-    fn skipping(self, terms: u64) -> Self {
-        let term = self.leadership.map_or(0, |known| known.term).saturating_add(terms);
+    fn term(self) -> u64 {
+        self.leadership.map_or(0, |known| known.term)
+    }
+
+    /// Far beyond every vote, and beyond the last move, which no log may have any more.
+    fn skipping_terms(self, reports: &Reports) -> Self {
+        let moved_in = committed_membership(reports).since.map_or(0, |id| id.leader_id.term);
+        let term = self.term().max(moved_in).saturating_add(ABANDONMENT_TERMS);
         Self { leadership: Some(Leadership::unelected(term, NOBODY)), ..self }
     }
 }
@@ -211,7 +222,7 @@ pub(crate) fn target(
     } else if abandoned.is_empty() {
         Ok(highest)
     } else {
-        Ok(highest.skipping(ABANDONMENT_TERMS))
+        Ok(highest.skipping_terms(reports))
     }
 }
 

@@ -54,9 +54,10 @@ impl Replica {
             let (mut log, mut machine) = (self.log.clone(), self.machine.clone());
             let found = StorageHelper::new(&mut log, &mut machine).get_membership().await;
             let found = found.map_err(io::Error::other)?;
-            self.context
-                .learn(PlacementMap::of_group(self.group, Membership::of(found.committed())))
-                .await?;
+            if self.has_a_say() {
+                let committed = Membership::of(found.committed());
+                self.context.learn(PlacementMap::of_group(self.group, committed)).await?;
+            }
             Ok(Membership::of(found.effective()))
         });
         reading.await.cloned()

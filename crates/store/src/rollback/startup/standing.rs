@@ -27,6 +27,8 @@ pub(crate) struct Standing {
     pub(super) may_lose_old_keys: AtomicBool,
     /// Whether it has begun an incarnation, since it started or an operator last abandoned a node.
     pub(super) has_drawn: AtomicBool,
+    /// The same, for a [ruling](crate::rollback::rulings).
+    pub(super) has_ruled: AtomicBool,
     /// Set if it trusts its disk though some voter is silent. See [`witnesses`](crate::rollback::witnesses).
     pub follows_from: OnceLock<Instant>,
     /// When it first waited for its peers, as a learner or in a new group.
@@ -50,6 +52,7 @@ impl Standing {
             lacks_old_keys: false.into(),
             may_lose_old_keys: false.into(),
             has_drawn: false.into(),
+            has_ruled: false.into(),
             follows_from: OnceLock::new(),
             waiting_since: OnceLock::new(),
         }

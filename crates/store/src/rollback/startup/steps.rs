@@ -125,6 +125,7 @@ impl Replica {
             let mut abandoned = self.standing.abandoned.lock();
             abandoned.insert(node);
             self.standing.has_drawn.store(false, Ordering::Relaxed);
+            self.standing.has_ruled.store(false, Ordering::Relaxed);
         }
     }
 
@@ -167,30 +168,37 @@ impl Replica {
         if startup::target(&reports, &abandoned, &created_again()).is_ok() || self.is_verified() {
             self.reclaim(&mut reports).await;
         }
+        let mut removed = Nodes::new();
         if startup::target(&reports, &abandoned, &created_again())
             .is_ok_and(|target| target.unanimous)
         {
             // With no leader to verify them, these may all be nodes that the group has left.
-            let silent = &self.context.consult_everyone().await? - &abandoned;
-            if !silent.is_empty() {
-                return Ok(Err(Obstacle::Unconsulted(silent.into_iter().collect())));
+            let silent = &self.context.ask_everyone().await? - &abandoned;
+            let awaited = &silent - &self.context.departed();
+            if !awaited.is_empty() {
+                return Ok(Err(Obstacle::Unconsulted(awaited.into_iter().collect())));
             }
+            // To remove a node that is awaited gives up its history too, though not its data.
+            removed = &silent - self.context.boot.departed_before.get_or_init(Nodes::new);
             let committed_membership = self.context.directory.membership(self.group);
             reports.entry(me).and_modify(|own| own.committed_membership = committed_membership);
             // An old disk may only now have heard that the parent has dropped its copies.
             self.check_for_old_keys(&reports);
         }
-        let target = startup::target(&reports, &abandoned, &created_again());
+        let mut target = startup::target(&reports, &abandoned, &created_again());
         let may_lose_them =
             self.standing.may_lose_old_keys.load(Ordering::Relaxed) && !abandoned.is_empty();
         if target.as_ref().is_ok_and(|it| it.unanimous) && self.lacks_old_keys() && !may_lose_them {
             let voters = self.context.directory.membership(self.group).voters;
             return Ok(Err(Obstacle::Lost(voters.into_iter().collect())));
         }
-        if matches!(target, Ok(CatchUpTarget { unanimous: true, .. }))
+        if let Ok(target @ CatchUpTarget { unanimous: true, .. }) = &mut target
             && startup::may_have_gone_back(&reports, &abandoned, &created_again())
         {
-            let untold = self.announce_incarnation(&abandoned).await?;
+            if abandoned.is_empty() && !removed.is_empty() {
+                *target = target.skipping_terms(&reports);
+            }
+            let untold = self.announce_incarnation(&abandoned, &removed, target.term()).await?;
             if !untold.is_empty() {
                 return Ok(Err(Obstacle::Unconsulted(untold.into_iter().collect())));
             }
@@ -252,8 +260,24 @@ impl Replica {
         self.standing.waited().clamp(DIAL_TIMEOUT, PATIENCE_MAX)
     }
 
-    /// Returns the nodes that may not have heard of it, other than the `abandoned`.
-    async fn announce_incarnation(&self, abandoned: &Nodes) -> io::Result<Nodes> {
+    /// Returns the nodes that may not have heard of it, other than the `abandoned`. The group is to go
+    /// on from `term`.
+    async fn announce_incarnation(
+        &self,
+        abandoned: &Nodes,
+        removed: &Nodes,
+        term: u64,
+    ) -> io::Result<Nodes> {
+        let is_by_word = !abandoned.is_empty() || !removed.is_empty();
+        if is_by_word && !self.standing.has_ruled.load(Ordering::Relaxed) {
+            self.context.rule_out(abandoned).await?;
+            // A replica whose Raft runs already skips no terms.
+            if !abandoned.is_empty() && self.raft.get().is_none() {
+                self.record_given_up(abandoned, term).await?;
+            }
+            let latest = self.standing.abandoned.lock();
+            self.standing.has_ruled.store(*latest == *abandoned, Ordering::Relaxed);
+        }
         if !self.standing.has_drawn.load(Ordering::Relaxed) {
             tracing::warn!(
                 group = %self.group,
