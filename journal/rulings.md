@@ -13,7 +13,7 @@ Their entries looked later, so they won. [Three bugs](bugs/r5-7-removed-nodes-un
 | A worker or a waiting command | A survey tells nodes only of addresses, boots and versions. An old disk then waits for the nodes that can show the rest. |
 | The map of a node that was given up on or removed | The store makes a *ruling* before it goes on. It has a time, and names the nodes whose maps are of the chosen history. Any other map drops its moves, groups and removals when it meets the ruling, and teaches none before that. |
 | That node's logs | Once there is a ruling, a replica publishes only while it is a member and has applied an entry of a leader that it hears. A replica of a group that the store no longer has stops. |
-| Every map, while no log does | The first leader after a skip of terms logs its membership again, which outranks the lost move. |
+| Every map, while no log does | The first leader after a skip of terms logs its membership again, which outranks the lost move. If most of its voters are out of the map, so that it could never be elected, the map is given the longest log's membership first. |
 
 Nothing is added to a commit. A ruling is one more round of gossip and one more save of the map, for each replica that goes on by an operator's word.
 

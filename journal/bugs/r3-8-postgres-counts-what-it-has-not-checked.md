@@ -31,7 +31,7 @@ A third way in was a standby outside the URL, under a listed name that none of t
 ## Test
 
 In `crates/postgres/tests/postgres/standbys.rs`: `a_url_that_lacks_a_standby_is_refused_before_a_copy_can_confirm_anything` replaces the test that was expected to fail.
-`a_standby_whose_fsync_is_turned_off_stops_counting_within_a_second` and the two after it cover the settings. The planted bugs are `postgres-trusts-names-unasked`, `postgres-counts-a-standby-without-fsync` and `postgres-believes-old-settings`.
+`a_standby_whose_fsync_is_turned_off_stops_counting_at_once` and the two after it cover the settings. The planted bugs are `postgres-trusts-names-unasked`, `postgres-counts-a-standby-without-fsync` and `postgres-believes-old-settings`.
 
 ## Cost
 

@@ -8,6 +8,7 @@
 //! It also carries the store's [incarnation](crate::rollback::incarnation), its
 //! [creation](crate::rollback::creation) and its [version](crate::control::upgrade) to every node.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use itertools::Itertools;
@@ -37,6 +38,9 @@ pub struct Address {
 /// Where a group that was added is created, as its parent's log has it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Founding {
+    /// How often it has been founded again, since every disk had gone back to before that.
+    #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
+    pub attempt: u64,
     /// It is once a replica votes. An empty disk has then lost something, and must not create the group.
     pub is_over: bool,
     /// Once its parent may have dropped its copies, logs that end before this may lack keys of any age.
@@ -149,7 +153,7 @@ impl PlacementMap {
                 (child.stage != Stage::Founding, child.initial_nodes.clone());
             let filled_by =
                 if let Copies::Dropped { filled_by } = child.copies { filled_by } else { None };
-            (child.group, Founding { is_over, filled_by, initial_nodes })
+            (child.group, Founding { attempt: 0, is_over, filled_by, initial_nodes })
         });
         Self { desired: key_range.desired.clone(), added: added.collect(), ..Self::default() }
     }
@@ -205,6 +209,14 @@ impl PlacementMap {
             let (earlier, mut later) = (known.min(heard), known.max(heard));
             later.is_found_stale |= later.is_found_stale_by(&earlier);
             is_news |= self.boots.insert(node, later) != Some(later);
+        }
+        // Each attempt has a log of its own, and so its own moves.
+        for (group, heard) in &other.added {
+            match self.added.get(group).map(|known| known.attempt.cmp(&heard.attempt)) {
+                Some(Ordering::Less) => drop(self.moved.remove(group)),
+                Some(Ordering::Greater) => drop(other.moved.remove(group)),
+                Some(Ordering::Equal) | None => {}
+            }
         }
         is_news |= keep_later(&mut self.added, other.added);
         for (group, nodes) in other.given_up {

@@ -45,7 +45,8 @@ impl Context {
             let membership = Membership::of(&membership);
             let initial_nodes = membership.voters.clone();
             let added =
-                [(group, Founding { is_over: true, filled_by: None, initial_nodes })].into();
+                [(group, Founding { attempt: 0, is_over: true, filled_by: None, initial_nodes })]
+                    .into();
             self.directory
                 .learn(PlacementMap { added, ..PlacementMap::of_group(group, membership) });
         }

@@ -30,6 +30,9 @@ impl Host {
         let mut needed_at = Instant::now();
         loop {
             sleep(CHECK_INTERVAL).await;
+            if replica.has_missed_its_founding() {
+                return Ok(());
+            }
             if !is_left_behind(replica) || replica.fork().reason().is_some() {
                 slot.is_superseded.store(false, Ordering::Relaxed);
                 needed_at = Instant::now();

@@ -181,7 +181,8 @@ fn a_child_that_started_after_its_parent_forgot_it_is_filled_where_it_is() {
     let mut world = World::new(0, Shape { nodes: 3, ..UNREPLICATED }, 1 << 10);
     world.run_until("became ready", World::is_ready);
     world.kill(&[0, 1, 2]);
-    let founding = Founding { is_over: false, filled_by: None, initial_nodes: [1].into() };
+    let founding =
+        Founding { attempt: 0, is_over: false, filled_by: None, initial_nodes: [1].into() };
     for node in 0..3 {
         let mut disk = world.nodes[node].disk.state();
         disk.durable.placement.added.insert(CHILD, founding.clone());

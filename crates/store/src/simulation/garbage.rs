@@ -205,7 +205,8 @@ fn no_peer_can_name_an_index_that_has_no_next() {
 #[test]
 fn no_peer_can_add_a_group_that_the_store_was_founded_with() {
     survives(async {
-        let founding = Founding { is_over: true, filled_by: None, initial_nodes: [0].into() };
+        let founding =
+            Founding { attempt: 0, is_over: true, filled_by: None, initial_nodes: [0].into() };
         let added = SHAPE.groups().map(|group| (group, founding.clone())).collect();
         let news = PlacementMap { added, ..PlacementMap::default() };
         let kept = directory(SHAPE).swap_placements(0, &news).await.unwrap();

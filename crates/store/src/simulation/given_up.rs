@@ -15,10 +15,11 @@ use super::departures::{ERASURE_MS, assert_fork_is_found_and_kept, replaced_with
 use super::disk::Durable;
 use super::forgotten_handovers::{CHILD, KEYS, PARENT, give_up_on, hand_over, keys, play};
 use super::lost_maps::settled_without_healing;
-use super::markers::has_stopped;
+use super::markers::{has_stopped, incarnation};
 use super::moves::rearrange;
 use super::scripts::SHAPE;
 use super::world::World;
+use crate::command::SplitStep;
 use crate::membership::Nodes;
 use crate::shape::NodeIndex;
 use crate::storage::Disk;
@@ -231,4 +232,104 @@ fn going_on_without_one_node_gives_up_no_other_nodes_only_copy() {
     world.start(3);
     await_ready(&mut world, 1..4);
     assert_fork_is_found_and_kept(&mut world, 0);
+}
+
+#[test]
+fn a_group_goes_on_from_before_a_move_of_most_of_its_replicas() {
+    let (mut world, images) = with_images(2);
+    rearrange(&mut world, &[3, 4], &[1, 2]);
+    world.run_for(ERASURE_MS);
+    world.kill(&[0, 3, 4]);
+    for (node, image) in [(0, images[0].clone()), (3, <_>::default()), (4, <_>::default())] {
+        put_back(&world, node, image);
+        world.start(node);
+    }
+    go_on_as_advised(&mut world);
+    assert_reads(&mut world, "imaged");
+}
+
+/// Gives up on whichever node is awaited, for as long as one is.
+fn go_on_as_advised(world: &mut World) {
+    for _ in 0..5 {
+        world.run_for(3000);
+        let awaited = world.statuses().flat_map(|status| status.awaiting()).max();
+        awaited.into_iter().for_each(|node| give_up_on(world, node));
+    }
+    world.run_until("became ready", World::is_ready);
+}
+
+/// Node 3 has no replicas, and is not put back.
+#[test]
+fn a_child_that_only_a_map_remembers_is_founded_again_on_an_operators_word() {
+    for has_moved in [false, true] {
+        let (mut world, images) = with_images(1);
+        hand_over(&mut world, PARENT, CHILD, [0, 1, if has_moved { 3 } else { 2 }].into());
+        rearrange(&mut world, &[], &[3]);
+        write(&mut world, "given up", 9);
+        world.run_for(ERASURE_MS);
+        restore(&mut world, &images);
+        world.start(3);
+        world.run_for(10_000);
+        assert_eq!(world.status(0).unwrap().awaiting(), [0, 1, 2].into());
+        go_on_as_advised(&mut world);
+        assert_reads(&mut world, "imaged");
+        write(&mut world, "restored", 2);
+        hand_over(&mut world, PARENT, CHILD, [0, 1, 2].into());
+        assert_reads(&mut world, "restored");
+    }
+}
+
+#[test]
+fn a_child_whose_parent_has_dropped_its_keys_is_never_founded_again() {
+    let (mut world, _) = with_images(3);
+    hand_over(&mut world, PARENT, CHILD, [3, 4, 5].into());
+    world.kill(&[3, 4, 5]);
+    for node in 3..6 {
+        put_back(&world, node, Durable::default());
+        world.start(node);
+    }
+    give_up_on(&mut world, 3);
+    world.run_for(10_000);
+    assert_eq!(world.status(3).unwrap().awaiting(), [3, 4, 5].into());
+}
+
+/// The parent's nodes go back with their markers, to before the split or to just after it began.
+#[test]
+fn a_parent_that_resumes_from_before_a_handover_begins_one_incarnation() {
+    for (has_begun, is_child_whole) in [(false, true), (true, true), (true, false)] {
+        let (mut world, _) = with_images(3);
+        if has_begun {
+            world.kill(&[3, 4, 5]);
+            play(&mut world, async |client| {
+                let step = SplitStep::CreateChild(CHILD, [3, 4, 5].into());
+                while client.take(PARENT, step.clone()).await.is_err() {}
+            });
+            world.run_for(1000);
+        }
+        let copy = |node: usize| {
+            let disk = world.nodes[node].disk.state();
+            (disk.durable.clone(), disk.marks.clone())
+        };
+        let images = Vec::from_iter(FOUNDERS.map(copy));
+        (3..6).for_each(|node| world.start(node));
+        hand_over(&mut world, PARENT, CHILD, [3, 4, 5].into());
+        world.kill(&[0, 1, 2, 3, 4, 5]);
+        for (node, image) in FOUNDERS.zip(images) {
+            let mut disk = world.nodes[node].disk.state();
+            (disk.durable, disk.marks) = image;
+        }
+        // As if some replica of the child had been behind, so that the parent had kept its copies.
+        for node in world.nodes[3..].iter().filter(|_| !is_child_whole) {
+            node.disk.state().durable.placement.added.get_mut(&CHILD).unwrap().filled_by = None;
+        }
+        let before = incarnation(&world);
+        (0..6).for_each(|node| world.start(node));
+        world.run_until("began an incarnation", |world| incarnation(world) != before);
+        world.run_for(3000);
+        let drawn = incarnation(&world);
+        write(&mut world, "restored", 2);
+        world.run_for(3000);
+        assert_reads(&mut world, "restored");
+        assert_eq!(incarnation(&world), drawn);
+    }
 }

@@ -108,6 +108,12 @@ impl Replica {
             self.context.exchange_placements(&child.initial_nodes).await?;
         }
         let client = Client::over(self.context.directory.copy());
+        if !child.is_settled() && matches!(child.group, Group::Records(_)) {
+            let Ok(theirs) = client.show_after(child.group, SplitStep::Show).await else {
+                return Ok(());
+            };
+            self.check_for_forgotten_pages(raft, child.group, &theirs).await?;
+        }
         let clear = |page| self.clear_page(raft, child.group, page);
         if let Err(error) = client.hand_down(self.group, child.group, clear).await {
             tracing::debug!(group = %self.group, %error, "a handover will be taken up again");

@@ -5,6 +5,7 @@
 //! one has gone back.
 
 mod children;
+mod forgotten;
 pub(crate) mod key_range;
 pub(crate) mod lineage;
 mod one_history;

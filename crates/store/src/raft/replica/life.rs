@@ -62,6 +62,7 @@ impl Replica {
             self.expose_fork(raft).boxed(),
             self.judge_witnesses(raft).boxed(),
             self.raise_children(raft).boxed(),
+            self.watch_for_forgotten_children(raft).boxed(),
             self.drop_copies(raft).boxed(),
             self.track_sizes().boxed(),
             self.note_when_level(raft).boxed(),

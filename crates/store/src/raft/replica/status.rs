@@ -58,7 +58,8 @@ impl GroupStatus {
                 Some(
                     Obstacle::Awaiting(nodes)
                     | Obstacle::Unconsulted(nodes)
-                    | Obstacle::Lost(nodes),
+                    | Obstacle::Lost(nodes)
+                    | Obstacle::Emptied(nodes),
                 ) => nodes.clone(),
                 Some(Obstacle::NeverCreated) | None => Vec::new(),
             },
@@ -95,16 +96,26 @@ fn advice(obstacle: &Obstacle, quarantine: &[PathBuf]) -> Option<String> {
              its address. If it is gone for good, remove it, or tell the store to go on without it",
             name(nodes)
         ),
-        Obstacle::Lost(_) | Obstacle::NeverCreated if !quarantine.is_empty() => format!(
-            "most replicas have no data, and this node set its own aside in {}, which may hold \
+        Obstacle::Lost(_) | Obstacle::NeverCreated | Obstacle::Emptied(_)
+            if !quarantine.is_empty() =>
+        {
+            format!(
+                "most replicas have no data, and this node set its own aside in {}, which may hold \
              acknowledged writes that no disk has otherwise. Keep that, and see the node's log for \
              why. If the cause has been mended, stop the node and put that folder in the place of \
              `data`. If not, restore a backup",
-            quarantine.iter().map(|copy| copy.display()).join(" and ")
-        ),
+                quarantine.iter().map(|copy| copy.display()).join(" and ")
+            )
+        }
         Obstacle::Lost(nodes) => format!(
             "store {} may have acknowledged writes that no disk has now. Put the newest data folder back, \
              or tell the store to go on without that node's data, and lose those writes",
+            name(nodes)
+        ),
+        Obstacle::Emptied(nodes) => format!(
+            "no disk has a group that a split added to store {}. Put their newest data folders \
+             back. If the whole store was put back to before that split, tell it to go on without \
+             one of them, and lose what was written since. If neither helps, restore a backup",
             name(nodes)
         ),
         Obstacle::NeverCreated => "every replica's data folder is empty. Check the folders, and \

@@ -123,6 +123,8 @@ pub(crate) enum Obstacle {
     Lost(Vec<NodeIndex>),
     /// Every disk is empty.
     NeverCreated,
+    /// The same, in a group that a split added to these nodes.
+    Emptied(Vec<NodeIndex>),
 }
 
 /// What a replica may do.
@@ -224,6 +226,17 @@ pub(crate) fn target(
     } else {
         Ok(highest.skipping_terms(reports))
     }
+}
+
+/// The membership of the log that reaches `target`, if that log has lost a move, and so many of its
+/// voters are out of the placement map that it could never be elected to say so. It is dated after that move.
+pub(crate) fn stranded_membership(reports: &Reports, target: CatchUpTarget) -> Option<Membership> {
+    let committed = committed_membership(reports);
+    let position = target.position.filter(|position| Some(*position) < committed.since)?;
+    let longest = reports.values().find(|it| it.hard_state.position == Some(position))?;
+    let since = Some(LogId::new(target.leadership?, position.index));
+    let is_stranded = since > committed.since && !longest.membership.is_quorum(&committed.nodes());
+    is_stranded.then(|| Membership { since, ..longest.membership.clone() })
 }
 
 /// Whether a target with no leader behind it may be below what the group has acknowledged. Without

@@ -1,5 +1,6 @@
 //! How far one replica has got with its startup check.
 
+use std::collections::BTreeSet;
 use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
@@ -11,6 +12,7 @@ use super::{Obstacle, Startup};
 use crate::consensus::HardState;
 use crate::membership::Nodes;
 use crate::rollback::deposits::Deposit;
+use crate::shape::Group;
 
 pub(crate) struct Standing {
     /// What the marker said of this group at the start.
@@ -29,6 +31,8 @@ pub(crate) struct Standing {
     pub(super) has_drawn: AtomicBool,
     /// The same, for a [ruling](crate::rollback::rulings).
     pub(super) has_ruled: AtomicBool,
+    /// The children that were in the map when it last began an incarnation, whose succession repairs them.
+    pub children_to_repair: Mutex<BTreeSet<Group>>,
     /// Set if it trusts its disk though some voter is silent. See [`witnesses`](crate::rollback::witnesses).
     pub follows_from: OnceLock<Instant>,
     /// When it first waited for its peers, as a learner or in a new group.
@@ -53,6 +57,7 @@ impl Standing {
             may_lose_old_keys: false.into(),
             has_drawn: false.into(),
             has_ruled: false.into(),
+            children_to_repair: Mutex::default(),
             follows_from: OnceLock::new(),
             waiting_since: OnceLock::new(),
         }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 
 use crate::consensus::{self};
+use crate::control::placement::PlacementMap;
 use crate::membership::Nodes;
 use crate::net::{DIAL_TIMEOUT, PATIENCE_MAX};
 use crate::raft::Raft;
@@ -155,6 +156,7 @@ impl Replica {
         while !self.is_member(me) {
             sleep(POLL_INTERVAL).await;
         }
+        let founding = self.context.directory.placement().added.get(&self.group).cloned();
         let mut reports = self.gather_reports().await?;
         self.check_for_old_keys(&reports);
         let abandoned = self.standing.abandoned.lock().clone();
@@ -186,6 +188,14 @@ impl Replica {
             self.check_for_old_keys(&reports);
         }
         let mut target = startup::target(&reports, &abandoned, &created_again());
+        if let (Err(Obstacle::NeverCreated), Some(founding)) = (&target, founding) {
+            let witnesses = startup::witnesses(&reports);
+            // One that is silent may come back with a log.
+            if !abandoned.is_empty() && witnesses.iter().all(|node| reports.contains_key(node)) {
+                self.found_again(founding.attempt, &abandoned).await?;
+            }
+            return Ok(Err(Obstacle::Emptied(witnesses.into_iter().collect())));
+        }
         let may_lose_them =
             self.standing.may_lose_old_keys.load(Ordering::Relaxed) && !abandoned.is_empty();
         if target.as_ref().is_ok_and(|it| it.unanimous) && self.lacks_old_keys() && !may_lose_them {
@@ -201,6 +211,10 @@ impl Replica {
             let untold = self.announce_incarnation(&abandoned, &removed, target.term()).await?;
             if !untold.is_empty() {
                 return Ok(Err(Obstacle::Unconsulted(untold.into_iter().collect())));
+            }
+            if let Some(membership) = startup::stranded_membership(&reports, *target) {
+                self.context.learn(PlacementMap::of_group(self.group, membership)).await?;
+                return Ok(Err(Obstacle::Awaiting(Vec::new())));
             }
         }
         Ok(target)
@@ -283,7 +297,9 @@ impl Replica {
                 group = %self.group,
                 "nothing shows that this group has all its writes, so workers will start afresh"
             );
+            let children = self.started_children(&self.context.directory.placement());
             self.context.begin_incarnation().await?;
+            self.standing.children_to_repair.lock().extend(children.into_iter().map(|it| it.0));
             // Only now, since this may be cancelled. And not for a node that was abandoned meanwhile.
             let latest = self.standing.abandoned.lock();
             self.standing.has_drawn.store(*latest == *abandoned, Ordering::Relaxed);
