@@ -296,6 +296,11 @@ impl NodeStatus {
         self.groups.iter().any(|group| group.phase == Phase::Stopped)
     }
 
+    /// Whether it has no replica, and the groups that have left it are known to have all that it had.
+    pub fn keeps_nothing(&self) -> bool {
+        self.fault.is_none() && self.groups.is_empty() && self.uncompared.is_empty()
+    }
+
     /// The nodes that any of its replicas cannot go on without.
     pub fn awaiting(&self) -> BTreeSet<NodeIndex> {
         self.groups.iter().flat_map(|group| group.awaiting.iter().copied()).collect()

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
+use futures::future::join_all;
 use leaseflow_net::tls::Transport;
 use leaseflow_store::{Client, GroupCounts, NodeIndex, Progress, Shape};
 
@@ -170,16 +171,21 @@ pub(crate) async fn rearrange(
         () = stop => bail!(INTERRUPTED),
     }
     eprintln!("Every replica is in its place.");
-    let statuses = if removed.is_empty() { Default::default() } else { store.status().await };
-    for node in removed {
-        match statuses.get(node) {
-            Some(Ok(status)) if status.has_stopped_replicas() => eprintln!(
+    let statuses = join_all(removed.iter().map(|node| store.status_after_removal(*node))).await;
+    for (node, status) in removed.iter().zip(statuses) {
+        match status {
+            Some(status) if status.has_stopped_replicas() => eprintln!(
                 "Store node {node} is out of use, but may hold the only copy of some writes. Keep \
                  its folder, and see `leaseflow status`."
             ),
-            Some(Ok(status)) if status.fault.is_none() => {
+            Some(status) if status.keeps_nothing() => {
                 eprintln!("Store node {node} has none, and can be stopped.");
             }
+            Some(status) if status.fault.is_none() => eprintln!(
+                "Store node {node} is out of use, but its folder has not been compared with the \
+                 others, and may hold the only copy of some writes. Keep that folder. Mend the \
+                 node's links to the other store nodes, and see `leaseflow status`."
+            ),
             _ => eprintln!(
                 "Store node {node} is out of use. It is down, so its folder has not been compared \
                  with the others, and may hold the only copy of some writes. Keep that folder. To \

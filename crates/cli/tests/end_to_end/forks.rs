@@ -72,6 +72,13 @@ impl Lab {
         move || copies.iter().zip(self.folders(node)).for_each(|(from, folder)| copy(from, &folder))
     }
 
+    async fn assert_has(&self, numbers: Range<u32>) {
+        for number in numbers {
+            let value = self.test.worker(0).get(&format!("key-{number}")).await;
+            assert_eq!(value, Some(json!(number)), "key-{number}");
+        }
+    }
+
     async fn write(&self, numbers: Range<u32>) {
         for number in numbers {
             self.test.worker(0).put(&format!("key-{number}"), json!(number)).await;
@@ -152,17 +159,20 @@ async fn the_history_of_a_stopped_node_can_be_kept_after_it_is_replaced_and_the_
         advice.is_some_and(|advice| advice.contains("no disk has"))
     })
     .await;
+    // A node may not have opened every replica when it is first told, and any group may be the last.
     for key in (0..30).map(|number| format!("key-{number}")) {
-        let status = eventually("the worker to answer", async || {
+        eventually("the worker to answer", async || {
             let asked = lab.test.worker(0).request(Method::GET, &format!("/v1/keys/{key}"));
             let answer = asked.timeout(Duration::from_secs(2)).send().await.ok();
-            let status = answer.map(|it| it.status().as_u16()).filter(|it| [200, 404].contains(it));
-            // A node may not have opened every replica when it is first told.
-            if status.is_none() {
+            let is_answered = answer.is_some_and(|it| [200, 404].contains(&it.status().as_u16()));
+            if !is_answered {
                 lab.command("go-on-without 1 --accept-data-loss");
             }
-            status
-        });
-        assert_eq!(status.await, 200, "{key} is lost");
+            is_answered.then_some(())
+        })
+        .await;
     }
+    lab.assert_has(0..30).await;
+    lab.command("stores spread --record-groups 12").succeeds();
+    lab.assert_has(0..30).await;
 }

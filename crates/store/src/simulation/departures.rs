@@ -2,10 +2,12 @@
 
 use openraft::EntryPayload;
 
+use super::disk::SimulatedDisk;
 use super::markers::{
     JOURNALS, forget, fork_node_1, has_stopped, has_the_write, incarnation, with_a_bystander,
 };
 use super::moves::rearrange;
+use super::operators::play;
 use super::scripts::{append, call};
 use super::world::World;
 use crate::consensus::LogId;
@@ -148,4 +150,70 @@ fn an_operator_can_keep_the_history_of_a_stopped_replica_that_was_moved_away() {
     world.run_for(10_000);
     assert_eq!(has_the_write(&mut world), Some(true));
     assert!(world.is_ready(), "no disk has the groups that did not fork");
+}
+
+/// The operator can reach it, but the other nodes cannot.
+#[test]
+fn a_node_that_has_not_been_compared_is_neither_let_go_nor_added_again() {
+    let mut world = replaced_with_the_only_copy();
+    for other in 1..4 {
+        world.cut(0, other);
+        world.cut(other, 0);
+    }
+    let ends = log_ends(&world, 0);
+    world.start(0);
+    world.run_for(1000);
+    rearrange(&mut world, &[3], &[0]);
+    play(&mut world, async |client| {
+        assert!(!client.status_after_removal(0).await.unwrap().keeps_nothing());
+    });
+    play(&mut world, async |client| {
+        let refusal = client.rearrange(&[0], &[], |_| panic!("it began")).await.unwrap_err();
+        assert!(refusal.0.contains("have not been compared"), "{refusal}");
+    });
+    assert_eq!(log_ends(&world, 0), ends);
+}
+
+#[test]
+fn a_node_that_has_been_compared_is_let_go() {
+    let mut world = with_a_bystander(1 << 20);
+    rearrange(&mut world, &[3], &[0]);
+    play(&mut world, async |client| {
+        assert!(client.status_after_removal(0).await.unwrap().keeps_nothing());
+    });
+}
+
+/// Node 0 has had more elections than the other two, so its log wins, and theirs stop.
+#[test]
+fn a_replacement_is_refused_once_a_returning_history_has_stopped_a_majority() {
+    let mut world = with_a_bystander(1 << 20);
+    world.kill(&[2]);
+    let copy = |disk: &SimulatedDisk| {
+        let disk = disk.state();
+        (disk.durable.clone(), disk.marks.clone())
+    };
+    let image = copy(&world.nodes[1].disk);
+    for _ in 0..8 {
+        world.kill(&[0]);
+        world.run_for(1500);
+        world.start(0);
+        world.run_for(2500);
+    }
+    call(&mut world, &[0, 1], append(1)).unwrap();
+    world.run_for(300);
+    world.kill(&[0, 1]);
+    let mut disk = world.nodes[1].disk.state();
+    (disk.durable, disk.marks) = image;
+    drop(disk);
+    world.nodes.iter().for_each(|node| node.may_stop_a_replica.set(true));
+    [1, 2].into_iter().for_each(|node| world.start(node));
+    world.run_for(5000);
+    assert_eq!(has_the_write(&mut world), Some(false));
+    world.kill(&[1, 2]);
+    (0..3).for_each(|node| world.start(node));
+    world.run_until("stopped a majority", |world| has_stopped(world, 1) && has_stopped(world, 2));
+    play(&mut world, async |client| {
+        let refusal = client.rearrange(&[3], &[0], drop).await.unwrap_err();
+        assert!(refusal.0.contains("choose a history first"), "{refusal}");
+    });
 }

@@ -14,6 +14,7 @@ use itertools::Itertools;
 use leaseflow_protocol::store::Unavailable;
 use tokio::time::sleep;
 
+use super::histories::has_stopped;
 use crate::client::Client;
 use crate::command::{NoStep, SplitStep, Stepped};
 use crate::control::desired::DesiredPlacement;
@@ -79,6 +80,7 @@ impl Client {
                     format!("[{number}/{count}] moving {group} from node {from} to node {to}");
                 report(Progress::Moving(news));
                 let target = next.applied_to(&placement[&next.group]);
+                self.check_is_compared(*to, |it| *it == group.to_string()).await?;
                 self.with_membership(&desired, next.group, &target, &mut report).await?;
                 placement.insert(next.group, target);
             }
@@ -110,17 +112,16 @@ impl Client {
     ) -> Result<(DesiredPlacement, Roll), Unavailable> {
         let wanted = || self.wanted(added, removed);
         // Such a node would copy a child of the other history, to which its own parent could cede keys.
-        let stopped = |roll: &Roll, node: &NodeIndex| {
-            let why = format!("store node {node} has a replica that has stopped");
-            let advice = "choose a history first, as `leaseflow status` says";
-            roll.stopped.contains(node).then(|| Unavailable(format!("{why}; {advice}")))
-        };
+        let stopped = |roll: &Roll, node| roll.stopped.get(node).copied().map(has_stopped);
         let refusal = |roll: &Roll, node| roll.down.get(node).cloned().or(stopped(roll, node));
         let check = |roll: &Roll| match added.iter().find_map(|node| refusal(roll, node)) {
             Some(refusal) => Err(refusal),
             None => roll.moves(self.placement()).map(drop),
         };
         self.directory.survey().await;
+        for node in added.iter().filter(|node| !self.is_in_use(**node)) {
+            self.check_is_compared(*node, |_| true).await?;
+        }
         let admissions = self.directory.placement().admissions_after(added, removed);
         loop {
             let nodes = wanted();
@@ -225,7 +226,7 @@ impl Client {
     ) -> Result<(), Unavailable> {
         let mut reported = String::new();
         loop {
-            match self.step(desired, group, target).await {
+            match self.step(desired, group, target).await? {
                 Ok(membership) => {
                     let is_done = membership.voters == *target && membership.nodes() == *target;
                     self.directory.learn(PlacementMap::of_group(group, membership));
@@ -245,17 +246,22 @@ impl Client {
         }
     }
 
-    async fn step(&self, desired: &DesiredPlacement, group: Group, target: &Nodes) -> Stepped {
+    async fn step(
+        &self,
+        desired: &DesiredPlacement,
+        group: Group,
+        target: &Nodes,
+    ) -> Result<Stepped, Unavailable> {
         let purpose = Purpose::Replica(group, Service::Move);
         let nodes = &self.directory.membership(group).nodes() | target;
         let request = (desired, target);
         let asking =
             nodes.iter().map(|node| Box::pin(self.directory.converse(*node, purpose, &request)));
         if let Ok((stepped, _)) = select_ok(asking).await {
-            return stepped;
+            return Ok(stepped);
         }
-        self.directory.survey().await;
-        Err(NoStep::NotYet("it has no leader".into()))
+        self.check_can_elect(group).await?;
+        Ok(Err(NoStep::NotYet("it has no leader".into())))
     }
 }
 
