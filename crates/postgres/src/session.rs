@@ -10,7 +10,9 @@
 //! 2. A look at the settings and at how far the standbys have flushed, since a commit
 //!    silently skips its wait while replication is off, and for a while after.
 //!    A copy of a server can also end that wait, so the look is repeated until they have.
+//! 3. For a worker's calls, a look at the shard's [life](crate::binding) and [tables](soundness).
 //!
+//! The standbys that have the barrier are then asked themselves, since their settings can change too.
 //! A cancelled wait reports success, with only a warning, so any warning fails the
 //! call. The statements' own commits wait for nothing, which keeps locks brief.
 
@@ -18,10 +20,9 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::OptionFuture;
-use futures::{FutureExt, TryFutureExt};
-use tokio::time::{Instant, sleep};
-use tokio_postgres::types::{ToSql, Type};
+use futures::TryFutureExt;
+use tokio::time::sleep;
+use tokio_postgres::types::{PgLsn, ToSql, Type};
 use tokio_postgres::{Row, Statement};
 
 use crate::Error;
@@ -29,8 +30,8 @@ use crate::binding::{Binding, LIFE};
 use crate::connection::drill;
 use crate::connection::login::{Connection, Endpoint};
 use crate::connection::transfer::{REPLY_TIMEOUT, in_time};
-use crate::standbys::durability::{STANDING, Standbys};
-use crate::standbys::roster::Barrier;
+use crate::schema::soundness::{self, SOUNDNESS};
+use crate::standbys::durability::{Inquiry, STANDING, Standbys};
 
 /// The timeouts end the backends of workers that have given up or vanished. The
 /// planner's settings keep every plan on an index, and so its locks in key order.
@@ -122,42 +123,45 @@ impl Session {
         let statement = self.prepare(sql).await?;
         let barrier = self.prepare(BARRIER).await?;
         let standing = self.prepare(STANDING).await?;
-        let life = if self.binding.is_some() { Some(self.prepare(LIFE).await?) } else { None };
+        let (life, tables) = match self.binding {
+            Some(_) => (Some(self.prepare(LIFE).await?), Some(self.prepare(SOUNDNESS).await?)),
+            None => (None, None),
+        };
         self.connection.warning.lock().take();
         let turn = self.turn.take();
-        let (is_append, sent_at) = (turn.is_some(), Instant::now());
+        let is_append = turn.is_some();
+        let client = &self.connection.client;
+        let ask = async |check: Option<Statement>| match check {
+            Some(check) => client.query_one(&check, &[]).await.map(Some),
+            None => Ok(None),
+        };
         // A prepared statement is sent when first polled, and this macro polls in order.
         let call = async {
             Ok(futures::try_join!(
-                self.connection.client.query(&statement, arguments).inspect_ok(|_| drop(turn)),
-                self.connection.client.query_one(&barrier, &[]),
-                self.connection.client.query_one(&standing, &[]),
-                OptionFuture::from(
-                    life.as_ref().map(|life| self.connection.client.query_one(life, &[]))
-                )
-                .map(Option::transpose),
+                client.query(&statement, arguments).inspect_ok(|_| drop(turn)),
+                client.query_one(&barrier, &[]),
+                client.query_one(&standing, &[]),
+                ask(life),
+                ask(tables),
             )?)
         };
-        let (rows, barrier, standing, life) = self.connection.meter.watch(is_append, call).await?;
+        let (rows, barrier, standing, life, tables) =
+            self.connection.meter.watch(is_append, call).await?;
         if let Some(warning) = self.connection.warning.lock().take() {
             return Err(Error::Unavailable(format!("{warning}; check the standbys")));
         }
-        let position = barrier.try_get("position")?;
-        self.wait_for_standbys(Barrier { position, sent_at }, standing).await?;
+        self.wait_for_standbys(barrier.try_get("position")?, standing).await?;
         if let Some((binding, life)) = self.binding.as_ref().zip(life) {
             binding.check(&life)?;
         }
+        tables.iter().try_for_each(soundness::check)?;
         Ok(rows)
     }
 
-    async fn wait_for_standbys(
-        &mut self,
-        barrier: Barrier,
-        mut standing: Row,
-    ) -> Result<(), Error> {
+    async fn wait_for_standbys(&mut self, barrier: PgLsn, mut standing: Row) -> Result<(), Error> {
         let Some(standbys) = self.standbys.clone() else { return Ok(()) };
-        let mut pause = LOOK_PAUSE_MIN;
-        while standbys.lack(barrier, &standing, self.endpoint).await? {
+        let (mut pause, mut inquiry) = (LOOK_PAUSE_MIN, Inquiry::default());
+        while standbys.lack(barrier, &standing, self.endpoint, &mut inquiry).await? {
             if pause > LOOK_PAUSE_MAX {
                 return Err(standbys.complaint(&standing)?);
             }

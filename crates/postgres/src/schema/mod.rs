@@ -2,4 +2,5 @@
 
 pub(crate) mod identity;
 pub(crate) mod migrations;
+pub(crate) mod soundness;
 pub(crate) mod version;

@@ -1,13 +1,14 @@
 //! Whether a primary's settings and standbys let a commit mean what Leaseflow promises.
 
-use std::collections::BTreeSet;
-use std::sync::{Arc, Weak};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use futures::{StreamExt, future};
 use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
+use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 use tokio_postgres::Row;
 use tokio_postgres::types::{FromSql, PgLsn};
@@ -15,8 +16,8 @@ use tokio_postgres::types::{FromSql, PgLsn};
 use crate::Error;
 use crate::connection::login::{Endpoint, Login};
 use crate::connection::transfer::in_time;
-use crate::standbys::roll_call::{self, Receiver};
-use crate::standbys::roster::{Barrier, Contact, Role, Roster, Sender, Start};
+use crate::standbys::roll_call;
+use crate::standbys::roster::{Contact, Roster, Sender, Start};
 use crate::standbys::settings::{self, unsafe_settings};
 use crate::standbys::standby_list::StandbyList;
 
@@ -45,8 +46,17 @@ const ROLL_CALL_TIMEOUT: Duration = Duration::from_secs(15);
 const ROLL_CALL_PAUSE: Duration = Duration::from_millis(100);
 /// A server logs each login that it refuses.
 const REFUSED_PAUSE: Duration = Duration::from_secs(2);
-/// Between readings of a standby's settings. No call waits for one that is prompt.
-const WATCH_PAUSE: Duration = Duration::from_millis(250);
+/// After this a call looks for other standbys too, since those that it has asked may be silent.
+const ANSWER_WAIT: Duration = Duration::from_millis(100);
+
+/// What one call has asked the standbys about its barrier.
+#[derive(Default)]
+pub(crate) struct Inquiry {
+    /// The names of those that have confirmed it, or have yet to answer.
+    asked: BTreeSet<String>,
+    answers: FuturesUnordered<JoinHandle<(String, bool)>>,
+    confirmed: usize,
+}
 
 /// What the database must promise of a commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -73,35 +83,44 @@ impl Standbys {
     /// checkpointer raises when it gets round to a reload, however long sessions have had the setting.
     pub(crate) async fn lack(
         &self,
-        barrier: Barrier,
+        barrier: PgLsn,
         standing: &Row,
         primary: Endpoint,
+        inquiry: &mut Inquiry,
     ) -> Result<bool, Error> {
-        let (missing, relayed) = self.shortfall(barrier, standing, primary)?;
+        let is_late = !inquiry.asked.is_empty();
+        let (missing, contacts) = self.shortfall(barrier, standing, primary, is_late)?;
         if missing == 0 {
             return Ok(false);
         }
-        let start = standing.try_get("start")?;
+        let (start, Inquiry { asked, answers, confirmed }) = (standing.try_get("start")?, inquiry);
         // Each is a task, so that one which is silent is forgotten though another has answered.
-        let asking = relayed.into_iter().map(|standby| {
+        for (name, standby) in contacts.into_iter().filter(|(name, _)| asked.insert(name.clone())) {
             let roster = self.roster.clone();
-            tokio::spawn(async move {
-                let answer = in_time(standby.1.has_flushed(barrier.position)).await;
-                answer.inspect_err(|_| roster.lock().forget(start, &standby))
-            })
-        });
-        let confirmations = FuturesUnordered::from_iter(asking)
-            .filter(|answer| future::ready(matches!(answer, Ok(Ok(true)))));
-        Ok(confirmations.take(missing).count().await < missing)
+            answers.push(tokio::spawn(async move {
+                let answer = in_time(standby.1.has_flushed(barrier)).await;
+                (name, answer.inspect_err(|_| roster.lock().forget(start, &standby)) == Ok(true))
+            }));
+        }
+        while *confirmed < missing
+            && let Ok(Some(Ok((name, has_it)))) = timeout(ANSWER_WAIT, answers.next()).await
+        {
+            match has_it {
+                true => *confirmed += 1,
+                false => drop(asked.remove(&name)),
+            }
+        }
+        Ok(*confirmed < missing)
     }
 
-    /// How many more standbys must have `barrier`, and those that may yet say so themselves.
+    /// How many standbys must say themselves that they have `barrier`, and those that may, by name.
     fn shortfall(
         &self,
-        barrier: Barrier,
+        barrier: PgLsn,
         standing: &Row,
         primary: Endpoint,
-    ) -> Result<(usize, Vec<Contact>), Error> {
+        is_late: bool,
+    ) -> Result<(usize, BTreeMap<String, Contact>), Error> {
         if let Some(fault) = settings::fault(standing.try_get("unsafe_settings")?) {
             return Err(too_weak(&fault));
         }
@@ -130,17 +149,20 @@ impl Standbys {
         let is_outside = |name| list.quorum().is_some() && roster.is_outside(start, name);
         let is_trusted = |name| self.trusts_names && (!names_all || is_outside(name));
         let trusted = Vec::from_iter(senders.iter().filter(|sender| is_trusted(sender.name)));
-        let (direct, relayed) =
-            if names_all { roster.count_named(start, &senders, barrier) } else { (0, Vec::new()) };
-        let missing = quorum.awaited.saturating_sub(direct + count_by_name(&trusted, barrier));
-        if missing > 0 && trusted.len() < senders.len() {
+        let contacts = if names_all {
+            roster.likely_to_have(start, &senders, barrier)
+        } else {
+            BTreeMap::new()
+        };
+        let missing = quorum.awaited.saturating_sub(count_by_name(&trusted, barrier));
+        if (missing > contacts.len() || missing > 0 && is_late) && trusted.len() < senders.len() {
             for server in roster.unaccounted(start, &senders) {
                 if let Some(turn) = roster.turn(start, server) {
                     self.begin_roll_call(server, primary, start, turn);
                 }
             }
         }
-        Ok((missing, relayed))
+        Ok((missing, contacts))
     }
 
     /// For a call that has waited long enough.
@@ -162,12 +184,11 @@ impl Standbys {
     ) {
         let (login, roster) = (self.login.clone(), self.roster.clone());
         tokio::spawn(async move {
-            let listed = (&login.servers[primary.server], primary.address.ip());
             let ask = |endpoint| {
                 let login = &login;
                 async move {
                     let asked = in_time(login.open(endpoint)).await?;
-                    roll_call::ask(asked, login.open(primary), start, listed).await.map(Some)
+                    roll_call::ask(asked, login.open(primary), start).await.map(Some)
                 }
             };
             let late = Error::Unavailable("it is silent, or far behind".to_owned());
@@ -175,10 +196,6 @@ impl Standbys {
             let place = format!("no sound standby is known at {}", login.label(server));
             let role = answer.ok().and_then(Result::transpose).unwrap_or(Err(late));
             let is_refused = matches!(role, Err(Error::Refused(_)));
-            if let Ok(Role::Standby { receiver, .. }) = &role {
-                let (roster, receiver) = (Arc::downgrade(&roster), Arc::downgrade(receiver));
-                tokio::spawn(watch(roster, start, server, receiver));
-            }
             roster.lock().record(start, server, role.map_err(|error| error.at(&place)));
             sleep(if is_refused { REFUSED_PAUSE } else { ROLL_CALL_PAUSE }).await;
             drop(turn);
@@ -186,22 +203,10 @@ impl Standbys {
     }
 }
 
-/// Keeps reading a standby's settings, until it fails or the roster has dropped it. The next roll
-/// call reports a failure.
-async fn watch(roster: Weak<Mutex<Roster>>, start: Start, server: usize, receiver: Weak<Receiver>) {
-    loop {
-        sleep(WATCH_PAUSE).await;
-        let Some((roster, receiver)) = roster.upgrade().zip(receiver.upgrade()) else { return };
-        if in_time(receiver.has_flushed(0.into())).await.is_err() {
-            return roster.lock().forget(start, &(server, receiver));
-        }
-    }
-}
-
 /// How many names have `barrier` at every one of their `senders`, since any of those may be a copy's.
-fn count_by_name(senders: &[&Sender], barrier: Barrier) -> usize {
+fn count_by_name(senders: &[&Sender], barrier: PgLsn) -> usize {
     let mut names = BTreeSet::from_iter(senders.iter().map(|sender| sender.name));
-    for behind in senders.iter().filter(|sender| sender.flushed < barrier.position) {
+    for behind in senders.iter().filter(|sender| sender.flushed < barrier) {
         names.remove(behind.name);
     }
     names.len()

@@ -3,23 +3,19 @@
 //! Neither end knows the other's process. But a connection that a standby had before the primary
 //! listed them, and that brings it what was logged afterwards, was in the list.
 //!
-//! That holds only if it follows the primary directly. Any other name for its source may be a proxy's, or
-//! that of a server which relays the log. Such a standby is asked about each commit.
-//!
-//! Every answer also gives the standby's [settings](crate::standbys::settings), and is a refusal if they are unsafe.
+//! That holds only if it follows the primary directly, and not a server which relays the log. So each
+//! standby is also asked about each commit. Every answer gives the standby's [settings](crate::standbys::settings), and is a refusal if they are unsafe.
 
 use std::collections::BTreeMap;
-use std::net::IpAddr;
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 use tokio_postgres::types::{PgLsn, Type};
-use tokio_postgres::{Client, Row};
+use tokio_postgres::{Client, Row, Statement};
 
 use crate::Error;
 use crate::connection::login::Connection;
-use crate::connection::parameters::{Parameters, Server};
+use crate::connection::parameters::Parameters;
 use crate::standbys::roster::{Role, Start};
 use crate::standbys::settings::{self, has_recovery_target, unsafe_settings};
 
@@ -30,7 +26,7 @@ const SET_UP: &str =
     "set default_transaction_isolation = 'read committed'; set synchronous_commit = local";
 const START: &str = "select pg_postmaster_start_time() where not pg_is_in_recovery()";
 /// `conninfo` lists every parameter unquoted, until a change of timeline leaves it as it was set.
-const RECEIVER: &str = "select pid, sender_host, sender_port, conninfo, \
+const RECEIVER: &str = "select pid, conninfo, \
     substring(conninfo from ' application_name=(.*?) fallback_application_name=') as listed_name, \
     coalesce(nullif(current_setting('cluster_name'), ''), 'walreceiver') as usual_name \
     from pg_stat_wal_receiver where status = 'streaming'";
@@ -53,17 +49,14 @@ pub(crate) struct Receiver {
     standby: Connection,
     pid: i32,
     timeline: i32,
-    /// When the last question was sent whose answer showed safe settings.
-    checked_at: Mutex<Option<Instant>>,
+    has_received: Statement,
 }
 
 impl Receiver {
     /// Fails once that connection has ended, or the standby's settings are unsafe.
     pub(crate) async fn has_flushed(&self, position: PgLsn) -> Result<bool, Error> {
-        let (Self { standby, pid, timeline, checked_at }, asked_at) = (self, Instant::now());
-        let arguments =
-            [(pid as _, Type::INT4), (&position as _, Type::PG_LSN), (timeline as _, Type::INT4)];
-        let row = standby.client.query_typed(HAS_RECEIVED, &arguments).await?.pop();
+        let Self { standby, pid, timeline, has_received } = self;
+        let row = standby.client.query_opt(has_received, &[pid, &position, timeline]).await?;
         let row = row.ok_or_else(stray)?;
         if let Some(fault) = settings::fault(row.try_get(1)?) {
             return Err(Error::Refused(fault));
@@ -73,35 +66,21 @@ impl Receiver {
                 "it has a recovery target, so its promotion would drop later commits; unset that";
             return Err(Error::Refused(fault.to_owned()));
         }
-        let mut checked_at = checked_at.lock();
-        *checked_at = checked_at.max(Some(asked_at));
         Ok(row.try_get(0)?)
-    }
-
-    /// Whether the standby had safe settings at most `age` before `time`, or later.
-    pub(crate) fn was_safe_within(&self, age: Duration, time: Instant) -> bool {
-        self.checked_at.lock().is_some_and(|checked_at| time.duration_since(checked_at) <= age)
     }
 }
 
-/// What `server` is to the primary that began at `start`, and that the URL has as `listed`. It goes on
-/// for as long as a standby lags.
+/// What `server` is to the primary that began at `start`. It goes on for as long as a standby lags.
 pub(crate) async fn ask(
     server: Connection,
     primary: impl Future<Output = Result<Connection, Error>>,
     start: Start,
-    (listed, address): (&Server, IpAddr),
 ) -> Result<Role, Error> {
     if let Some(own) = start_if_primary(&server.client).await? {
         return if own == start { Ok(Role::Primary) } else { Err(stray()) };
     }
     let receiver = server.client.query_typed(RECEIVER, &[]).await?.pop().ok_or_else(stray)?;
     let (pid, name): (i32, String) = (receiver.try_get("pid")?, name_of(&receiver)?);
-    let (host, port): (&str, i32) =
-        (receiver.try_get("sender_host")?, receiver.try_get("sender_port")?);
-    let spellings = [&listed.name, &listed.host, &address.to_string()];
-    let is_direct =
-        i32::from(listed.port) == port && spellings.iter().any(|it| it.eq_ignore_ascii_case(host));
 
     let connection = primary.await?;
     let primary = &connection.client;
@@ -114,11 +93,13 @@ pub(crate) async fn ask(
     let name = senders.first().ok_or_else(unseen)?.try_get("name")?;
     let logged = primary.query_typed_one(LOG, &[]).await?;
     let (position, timeline): (PgLsn, i32) = (logged.try_get(0)?, logged.try_get(1)?);
-    let receiver = Receiver { standby: server, pid, timeline, checked_at: Mutex::new(None) };
+    let types = [Type::INT4, Type::PG_LSN, Type::INT4];
+    let has_received = server.client.prepare_typed(HAS_RECEIVED, &types).await?;
+    let receiver = Receiver { standby: server, pid, timeline, has_received };
     while !receiver.has_flushed(position).await? {
         sleep(POLL_INTERVAL).await;
     }
-    Ok(Role::Standby { name, among, receiver: receiver.into(), is_relayed: !is_direct })
+    Ok(Role::Standby { name, among, receiver: receiver.into() })
 }
 
 fn stray() -> Error {

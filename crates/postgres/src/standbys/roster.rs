@@ -2,22 +2,18 @@
 //!
 //! A copy of a standby has its name, and PostgreSQL counts both, though no failover asks the copy. So a
 //! name is not enough. A connection counts once a [roll call](crate::standbys::roll_call) has shown that
-//! it is of a server that the URL names, and for as long as that server keeps showing safe settings.
+//! it is of a server that the URL names, and that server confirms each commit with safe settings.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
-use tokio::time::Instant;
 use tokio_postgres::types::PgLsn;
 
 use crate::Error;
 use crate::standbys::roll_call::Receiver;
-
-/// A reload changes a standby's settings, and keeps its replication connection.
-const SETTINGS_AGE_MAX: Duration = Duration::from_secs(1);
 
 /// When a process began, by its server's clock, which tells it from every other there.
 pub(crate) type Start = SystemTime;
@@ -40,13 +36,6 @@ impl std::fmt::Debug for Rosters {
     }
 }
 
-/// A commit that the standbys are to have.
-#[derive(Clone, Copy)]
-pub(crate) struct Barrier {
-    pub position: PgLsn,
-    pub sent_at: Instant,
-}
-
 /// The primary's end of one replication connection.
 pub(crate) struct Sender<'a> {
     pub name: &'a str,
@@ -62,8 +51,6 @@ pub(crate) enum Role {
         name: String,
         among: Vec<Start>,
         receiver: Arc<Receiver>,
-        /// Whether it may get the log from another server, so that those may all be copies'.
-        is_relayed: bool,
     },
 }
 
@@ -120,29 +107,24 @@ impl Roster {
         self.servers - primaries.saturating_sub(1)
     }
 
-    /// How many names have `barrier` at a server that the URL names, and the servers to ask about others.
-    pub(crate) fn count_named(
+    /// The servers that the URL names, and whose names have `barrier`. Only each itself can confirm
+    /// that, since it may get the log from a copy, or have just been given unsafe settings.
+    pub(crate) fn likely_to_have(
         &self,
         primary: Start,
         senders: &[Sender],
-        barrier: Barrier,
-    ) -> (usize, Vec<Contact>) {
+        barrier: PgLsn,
+    ) -> BTreeMap<String, Contact> {
         let has_it = |start: &Start| {
-            senders
-                .iter()
-                .any(|sender| sender.start == *start && sender.flushed >= barrier.position)
+            senders.iter().any(|sender| sender.start == *start && sender.flushed >= barrier)
         };
         let names = self.roles(primary).enumerate().filter_map(|(server, role)| match role? {
-            Role::Standby { name, among, receiver, is_relayed } if among.iter().all(has_it) => {
-                let is_checked = receiver.was_safe_within(SETTINGS_AGE_MAX, barrier.sent_at);
-                let relayed = is_relayed.then(|| (server, receiver.clone()));
-                (*is_relayed || is_checked).then_some((name, relayed))
+            Role::Standby { name, among, receiver } if among.iter().all(has_it) => {
+                Some((name.clone(), (server, receiver.clone())))
             }
             _ => None,
         });
-        let names = BTreeMap::from_iter(names);
-        let direct = names.values().filter(|relayed| relayed.is_none()).count();
-        (direct, names.into_values().flatten().collect())
+        names.collect()
     }
 
     /// Whether all the servers have answered, and none to `name`.

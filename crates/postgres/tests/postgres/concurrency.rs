@@ -221,7 +221,8 @@ async fn a_claim_that_waits_for_a_removal_starts_above_its_token() {
     let servers = Servers::start().await;
     let (store, key) = (servers.open().await, Key::user("doomed"));
     put(&store, &key, "1".into()).await;
-    let removal = "delete from leaseflow.records; update leaseflow.token_floor set token = 7";
+    let removal =
+        "delete from leaseflow.records where key <> ''; update leaseflow.token_floor set token = 7";
     let remover = servers.in_transaction(removal).await;
 
     let commit = async {

@@ -218,6 +218,23 @@ async fn an_unlogged_table_is_refused() {
 }
 
 #[tokio::test]
+async fn no_call_is_answered_while_any_table_is_unlogged_or_emptied() {
+    let servers = Servers::start().await;
+    let (store, primary) = (servers.connected(&append(1)).await, servers.primary());
+    let list = "select string_agg(tablename, ' ') from pg_tables where schemaname = 'leaseflow'";
+    for table in primary.sql(list).await.unwrap().unwrap().split(' ') {
+        primary.sql(&format!("alter table leaseflow.{table} set unlogged")).await.unwrap();
+        let refusal = store.call(append(1)).await.expect_err(table).0;
+        assert!(refusal.contains(&format!("leaseflow.{table} set logged")), "{refusal}");
+        primary.sql(&format!("alter table leaseflow.{table} set logged")).await.unwrap();
+        insist(&store, append(1)).await;
+    }
+    primary.sql("truncate leaseflow.records").await.unwrap();
+    let refusal = store.call(append(2)).await.unwrap_err().0;
+    assert!(refusal.contains("has not been loaded"), "{refusal}");
+}
+
+#[tokio::test]
 async fn urls_that_are_swapped_missing_foreign_or_empty_are_refused() {
     let servers = Servers::start().await;
     let (first, second) = (servers.shard().url(), servers.database("second").await);

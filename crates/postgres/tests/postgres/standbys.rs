@@ -238,7 +238,7 @@ async fn a_url_that_lacks_a_standby_is_refused_before_a_copy_can_confirm_anythin
 }
 
 #[tokio::test]
-async fn a_standby_whose_fsync_is_turned_off_stops_counting_within_a_second() {
+async fn a_standby_whose_fsync_is_turned_off_stops_counting_at_once() {
     let servers = Servers::start().await;
     let store = servers.connected(&append(1)).await;
     let trusting = open(&trusting_names(vec![servers.shard().url()])).await.unwrap();
@@ -247,7 +247,6 @@ async fn a_standby_whose_fsync_is_turned_off_stops_counting_within_a_second() {
     for standby in &standbys {
         set_at(standby, "fsync", "off").await;
     }
-    sleep(Duration::from_secs(1)).await;
     for store in [&store, &trusting] {
         let complaint = assert_confirms_nothing(&servers, store).await;
         assert!(complaint.contains("fsync is off"), "{complaint}");
@@ -261,7 +260,7 @@ async fn a_standby_whose_fsync_is_turned_off_stops_counting_within_a_second() {
 
 /// Its receiver goes on, so the primary sees no change.
 #[tokio::test]
-async fn a_standby_whose_settings_cannot_be_read_stops_counting_within_a_second() {
+async fn a_standby_whose_settings_cannot_be_read_stops_counting_at_once() {
     let servers = Servers::start().await;
     let standbys: Vec<_> = servers.shard().standbys().collect();
     standbys[1].kill().unwrap();
@@ -276,7 +275,6 @@ async fn a_standby_whose_settings_cannot_be_read_stops_counting_within_a_second(
     };
     signal_all(Signal::STOP);
     set_at(standbys[0], "fsync", "off").await;
-    sleep(Duration::from_secs(1)).await;
     let reply = store.call(append(2)).await;
     signal_all(Signal::CONT);
     assert!(reply.is_err(), "{reply:?}");
