@@ -10,7 +10,7 @@ use leaseflow_postgres::{Config, Durability, Error, PostgresStore};
 use leaseflow_protocol::Key;
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::expiry::sheltered;
-use leaseflow_protocol::store::{MetaRequest, Request};
+use leaseflow_protocol::store::{MetaRequest, Request, Store};
 
 use crate::going_back::{dump, restore, worker_config};
 use crate::servers::{Servers, append, claim, connect, create, open, until};

@@ -1,7 +1,6 @@
 //! Which of the servers that follow a primary count as its standbys.
 
 use std::fs;
-use std::time::Duration;
 
 use leaseflow_cluster::Node;
 use leaseflow_contract::insist;
@@ -9,7 +8,6 @@ use leaseflow_harness::Shard;
 use leaseflow_postgres::{Config, PostgresStore};
 use leaseflow_protocol::store::Store;
 use rustix::process::{Pid, Signal, kill_process};
-use tokio::time::sleep;
 
 use crate::durability::attach_as;
 use crate::moves::tunnel_to;
