@@ -15,7 +15,9 @@ Their entries looked later, so they won. [Three bugs](bugs/r5-7-removed-nodes-un
 | That node's logs | Once there is a ruling, a replica publishes only while it is a member and has applied an entry of a leader that it hears. A replica of a group that the store no longer has stops. |
 | Every map, while no log does | The first leader after a skip of terms logs its membership again, which outranks the lost move. If most of its voters are out of the map, so that it could never be elected, the map is given the longest log's membership first. |
 
-Nothing is added to a commit. A ruling is one more round of gossip and one more save of the map, for each replica that goes on by an operator's word.
+Nothing is added to a commit. A ruling is two more saves of the map, for each replica that goes on by an operator's word.
+
+At first a replica asked every node again before it ruled. That cost a second for each silent node's timeout, and `late_news_does_not_undo_going_on_without_a_node_that_has_no_replicas` failed. It now goes by the round that it has just made.
 
 ## What else was considered
 

@@ -51,13 +51,12 @@ impl Ruling {
 
 impl Context {
     /// For a group that is about to go on without acknowledged writes, by an operator's word.
-    /// Gives up all that is known only to the silent among the `abandoned` and the removed nodes.
-    pub(crate) async fn rule_out(&self, abandoned: &Nodes) -> io::Result<()> {
+    /// Gives up all that is known only to the `unheard` nodes, or to nodes that this one does not know.
+    pub(crate) async fn rule_out(&self, unheard: &Nodes) -> io::Result<()> {
         if self.version() < ClusterVersion::RULINGS {
             return Ok(());
         }
-        let silent = self.ask_everyone().await?;
-        let heard = &self.directory.nodes() - &(&silent & &(abandoned | &self.departed()));
+        let heard = &self.directory.nodes() - unheard;
         let known = PlacementMap::clone(&self.directory.placement());
         let number = (self.wall_ms)().max(known.ruling.number.saturating_add(1));
         self.learn(PlacementMap { ruling: Ruling { number, heard }, ..known }).await

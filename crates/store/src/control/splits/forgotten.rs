@@ -102,7 +102,8 @@ impl Replica {
             return Ok(());
         }
         tracing::warn!(%group, "{parent} has given this group nothing, so it is founded again");
-        context.rule_out(abandoned).await?;
+        let silent = context.ask_everyone().await?;
+        context.rule_out(&(&silent & &(abandoned | &context.departed()))).await?;
         context.begin_incarnation().await?;
         let (attempt, initial_nodes) = (attempt + 1, context.directory.membership(group).voters);
         let founding = Founding { attempt, is_over: false, filled_by: None, initial_nodes };

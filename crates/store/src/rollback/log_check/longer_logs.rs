@@ -67,7 +67,7 @@ impl Replica {
                     let term = self.log.header().hard_state().leadership().map_or(0, |it| it.term);
                     term.saturating_add(ABANDONMENT_TERMS)
                 };
-                context.rule_out(&nodes).await?;
+                context.rule_out(&(&nodes | &context.departed())).await?;
                 self.record_given_up(&nodes, skipped_to()).await?;
                 context.begin_incarnation().await?;
                 context.exchange_placements(&context.other_nodes()).await?;

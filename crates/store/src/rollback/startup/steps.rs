@@ -170,13 +170,13 @@ impl Replica {
         if startup::target(&reports, &abandoned, &created_again()).is_ok() || self.is_verified() {
             self.reclaim(&mut reports).await;
         }
-        let mut removed = Nodes::new();
+        let (mut silent, mut removed) = (Nodes::new(), Nodes::new());
         if startup::target(&reports, &abandoned, &created_again())
             .is_ok_and(|target| target.unanimous)
         {
             // With no leader to verify them, these may all be nodes that the group has left.
-            let silent = &self.context.ask_everyone().await? - &abandoned;
-            let awaited = &silent - &self.context.departed();
+            silent = self.context.ask_everyone().await?;
+            let awaited = &(&silent - &abandoned) - &self.context.departed();
             if !awaited.is_empty() {
                 return Ok(Err(Obstacle::Unconsulted(awaited.into_iter().collect())));
             }
@@ -208,7 +208,11 @@ impl Replica {
             if abandoned.is_empty() && !removed.is_empty() {
                 *target = target.skipping_terms(&reports);
             }
-            let untold = self.announce_incarnation(&abandoned, &removed, target.term()).await?;
+            let is_by_word = !abandoned.is_empty() || !removed.is_empty();
+            if is_by_word && !self.standing.has_ruled.load(Ordering::Relaxed) {
+                self.record_word(&abandoned, &silent, target.term()).await?;
+            }
+            let untold = self.announce_incarnation(&abandoned).await?;
             if !untold.is_empty() {
                 return Ok(Err(Obstacle::Unconsulted(untold.into_iter().collect())));
             }
@@ -274,24 +278,20 @@ impl Replica {
         self.standing.waited().clamp(DIAL_TIMEOUT, PATIENCE_MAX)
     }
 
-    /// Returns the nodes that may not have heard of it, other than the `abandoned`. The group is to go
-    /// on from `term`.
-    async fn announce_incarnation(
-        &self,
-        abandoned: &Nodes,
-        removed: &Nodes,
-        term: u64,
-    ) -> io::Result<Nodes> {
-        let is_by_word = !abandoned.is_empty() || !removed.is_empty();
-        if is_by_word && !self.standing.has_ruled.load(Ordering::Relaxed) {
-            self.context.rule_out(abandoned).await?;
-            // A replica whose Raft runs already skips no terms.
-            if !abandoned.is_empty() && self.raft.get().is_none() {
-                self.record_given_up(abandoned, term).await?;
-            }
-            let latest = self.standing.abandoned.lock();
-            self.standing.has_ruled.store(*latest == *abandoned, Ordering::Relaxed);
+    /// For a group that is to go on from `term`, by an operator's word, without what the `silent` know.
+    async fn record_word(&self, abandoned: &Nodes, silent: &Nodes, term: u64) -> io::Result<()> {
+        self.context.rule_out(silent).await?;
+        // A replica whose Raft runs already skips no terms.
+        if !abandoned.is_empty() && self.raft.get().is_none() {
+            self.record_given_up(abandoned, term).await?;
         }
+        let latest = self.standing.abandoned.lock();
+        self.standing.has_ruled.store(*latest == *abandoned, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Returns the nodes that may not have heard of it, other than the `abandoned`.
+    async fn announce_incarnation(&self, abandoned: &Nodes) -> io::Result<Nodes> {
         if !self.standing.has_drawn.load(Ordering::Relaxed) {
             tracing::warn!(
                 group = %self.group,
