@@ -98,6 +98,8 @@ impl ClusterVersion {
     pub const CHECKED_TRIALS: Self = Self(27);
     /// A new deployment's own code may not change what its module had when it loaded.
     pub const MODULE_STATE: Self = Self(27);
+    /// A store that goes on without some nodes gives up what only their placement maps say.
+    pub const RULINGS: Self = Self(27);
     /// The last release's. A worker serves no earlier one: it raises such a cluster to this first.
     pub const OLDEST_SERVED: Self = Self(26);
     /// The last of these.

@@ -10,7 +10,7 @@ use leaseflow_postgres::{Config, Durability, Error, PostgresStore};
 use leaseflow_protocol::Key;
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::expiry::sheltered;
-use leaseflow_protocol::store::{MetaRequest, Request};
+use leaseflow_protocol::store::{MetaRequest, Request, Store};
 
 use crate::going_back::{dump, restore, worker_config};
 use crate::servers::{Servers, append, claim, connect, create, open, until};
@@ -215,6 +215,23 @@ async fn an_unlogged_table_is_refused() {
     servers.primary().sql("alter table leaseflow.records set unlogged").await.unwrap();
     let config = worker_config(&[&servers.shard().url()]);
     assert_refused(&config, "alter table leaseflow.records set logged").await;
+}
+
+#[tokio::test]
+async fn no_call_is_answered_while_any_table_is_unlogged_or_emptied() {
+    let servers = Servers::start().await;
+    let (store, primary) = (servers.connected(&append(1)).await, servers.primary());
+    let list = "select string_agg(tablename, ' ') from pg_tables where schemaname = 'leaseflow'";
+    for table in primary.sql(list).await.unwrap().unwrap().split(' ') {
+        primary.sql(&format!("alter table leaseflow.{table} set unlogged")).await.unwrap();
+        let refusal = store.call(append(1)).await.expect_err(table).0;
+        assert!(refusal.contains(&format!("leaseflow.{table} set logged")), "{refusal}");
+        primary.sql(&format!("alter table leaseflow.{table} set logged")).await.unwrap();
+        insist(&store, append(1)).await;
+    }
+    primary.sql("truncate leaseflow.records").await.unwrap();
+    let refusal = store.call(append(2)).await.unwrap_err().0;
+    assert!(refusal.contains("has not been loaded"), "{refusal}");
 }
 
 #[tokio::test]

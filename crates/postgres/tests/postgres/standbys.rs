@@ -1,7 +1,6 @@
 //! Which of the servers that follow a primary count as its standbys.
 
 use std::fs;
-use std::time::Duration;
 
 use leaseflow_cluster::Node;
 use leaseflow_contract::insist;
@@ -9,7 +8,6 @@ use leaseflow_harness::Shard;
 use leaseflow_postgres::{Config, PostgresStore};
 use leaseflow_protocol::store::Store;
 use rustix::process::{Pid, Signal, kill_process};
-use tokio::time::sleep;
 
 use crate::durability::attach_as;
 use crate::moves::tunnel_to;
@@ -238,7 +236,7 @@ async fn a_url_that_lacks_a_standby_is_refused_before_a_copy_can_confirm_anythin
 }
 
 #[tokio::test]
-async fn a_standby_whose_fsync_is_turned_off_stops_counting_within_a_second() {
+async fn a_standby_whose_fsync_is_turned_off_stops_counting_at_once() {
     let servers = Servers::start().await;
     let store = servers.connected(&append(1)).await;
     let trusting = open(&trusting_names(vec![servers.shard().url()])).await.unwrap();
@@ -247,7 +245,6 @@ async fn a_standby_whose_fsync_is_turned_off_stops_counting_within_a_second() {
     for standby in &standbys {
         set_at(standby, "fsync", "off").await;
     }
-    sleep(Duration::from_secs(1)).await;
     for store in [&store, &trusting] {
         let complaint = assert_confirms_nothing(&servers, store).await;
         assert!(complaint.contains("fsync is off"), "{complaint}");
@@ -261,7 +258,7 @@ async fn a_standby_whose_fsync_is_turned_off_stops_counting_within_a_second() {
 
 /// Its receiver goes on, so the primary sees no change.
 #[tokio::test]
-async fn a_standby_whose_settings_cannot_be_read_stops_counting_within_a_second() {
+async fn a_standby_whose_settings_cannot_be_read_stops_counting_at_once() {
     let servers = Servers::start().await;
     let standbys: Vec<_> = servers.shard().standbys().collect();
     standbys[1].kill().unwrap();
@@ -276,7 +273,6 @@ async fn a_standby_whose_settings_cannot_be_read_stops_counting_within_a_second(
     };
     signal_all(Signal::STOP);
     set_at(standbys[0], "fsync", "off").await;
-    sleep(Duration::from_secs(1)).await;
     let reply = store.call(append(2)).await;
     signal_all(Signal::CONT);
     assert!(reply.is_err(), "{reply:?}");

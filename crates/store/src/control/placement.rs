@@ -1,13 +1,14 @@
 //! Where each group's replicas are now, as far as one process has heard.
 //!
 //! The truth is in each group's own log. A [`PlacementMap`] copies only what has been
-//! committed there, so it may be behind but is never wrong, and two placement maps merge
-//! by keeping the later of each entry. It finds peers and leaders, and tells a node
-//! which replicas to run. It never counts a vote or an acknowledgement.
+//! committed there, so two placement maps of one history merge by keeping the later of each entry.
+//! Between two histories, a [ruling](crate::rollback::rulings) decides. The map finds peers and leaders,
+//! and tells a node which replicas to run. It never counts a vote or an acknowledgement.
 //!
 //! It also carries the store's [incarnation](crate::rollback::incarnation), its
 //! [creation](crate::rollback::creation) and its [version](crate::control::upgrade) to every node.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use itertools::Itertools;
@@ -22,6 +23,7 @@ use crate::consensus::LogId;
 use crate::control::splits::key_range::{Copies, KeyRange, Stage};
 use crate::membership::{FIRST_LOG_ID, Membership, Nodes};
 use crate::rollback::creation::Creation;
+use crate::rollback::rulings::Ruling;
 use crate::shape::{Group, NodeIndex, Shape, Tier};
 
 /// Where a node says that it can be reached. It raises the revision when that changes.
@@ -36,6 +38,9 @@ pub struct Address {
 /// Where a group that was added is created, as its parent's log has it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Founding {
+    /// How often it has been founded again, since every disk had gone back to before that.
+    #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
+    pub attempt: u64,
     /// It is once a replica votes. An empty disk has then lost something, and must not create the group.
     pub is_over: bool,
     /// Once its parent may have dropped its copies, logs that end before this may lack keys of any age.
@@ -88,6 +93,12 @@ pub struct PlacementMap {
     pub excused: Nodes,
     #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
     pub pause: Pause,
+    /// Which history the groups, the moves and the operators' wishes are of.
+    #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
+    pub ruling: Ruling,
+    /// The nodes that each group has gone on without, and the term that it then skipped to.
+    #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
+    pub given_up: BTreeMap<Group, BTreeMap<NodeIndex, u64>>,
     /// The latest that has been drawn. Zero where none is known.
     pub incarnation: Incarnation,
     /// Which store all of this is about.
@@ -142,18 +153,43 @@ impl PlacementMap {
                 (child.stage != Stage::Founding, child.initial_nodes.clone());
             let filled_by =
                 if let Copies::Dropped { filled_by } = child.copies { filled_by } else { None };
-            (child.group, Founding { is_over, filled_by, initial_nodes })
+            (child.group, Founding { attempt: 0, is_over, filled_by, initial_nodes })
         });
         Self { desired: key_range.desired.clone(), added: added.collect(), ..Self::default() }
     }
 
+    /// Drops all that holds only in one history of the store.
+    pub(crate) fn forget_history(&mut self) {
+        (self.added, self.moved, self.given_up, self.ruling) = Default::default();
+        (self.desired, self.dismissed, self.admissions, self.excused) = Default::default();
+    }
+
+    /// What a client may tell a node, though the store may have gone back since it heard it.
+    pub(crate) fn hearsay(&self) -> Self {
+        let mut hearsay = Self { incarnation: Incarnation::default(), ..self.clone() };
+        hearsay.forget_history();
+        hearsay
+    }
+
+    /// Whether it is one piece of a process's own news, and not the whole of some process's map.
+    fn is_excerpt(&self) -> bool {
+        self.addresses.is_empty() && self.incarnation == Incarnation::default()
+    }
+
     /// Says whether there was any news in `other`.
-    pub(crate) fn merge(&mut self, other: Self) -> bool {
+    pub(crate) fn merge(&mut self, mut other: Self) -> bool {
         if self.creation.conflicts_with(&other.creation) {
             return false;
         }
+        let mut is_news = self.ruling < other.ruling;
+        if is_news {
+            self.forget_history();
+            self.ruling = other.ruling.clone();
+        } else if other.ruling < self.ruling && !other.is_excerpt() {
+            other.forget_history();
+        }
         let incarnation = self.incarnation_with(&other);
-        let mut is_news = std::mem::replace(&mut self.incarnation, incarnation) != incarnation;
+        is_news |= std::mem::replace(&mut self.incarnation, incarnation) != incarnation;
         is_news |= self.merge_versions(&other);
         is_news |= self.creation.merge(other.creation);
         is_news |= !other.created_again.is_subset(&self.created_again);
@@ -174,7 +210,18 @@ impl PlacementMap {
             later.is_found_stale |= later.is_found_stale_by(&earlier);
             is_news |= self.boots.insert(node, later) != Some(later);
         }
+        // Each attempt has a log of its own, and so its own moves.
+        for (group, heard) in &other.added {
+            match self.added.get(group).map(|known| known.attempt.cmp(&heard.attempt)) {
+                Some(Ordering::Less) => drop(self.moved.remove(group)),
+                Some(Ordering::Greater) => drop(other.moved.remove(group)),
+                Some(Ordering::Equal) | None => {}
+            }
+        }
         is_news |= keep_later(&mut self.added, other.added);
+        for (group, nodes) in other.given_up {
+            is_news |= keep_later(self.given_up.entry(group).or_default(), nodes);
+        }
         let founded = Some(FIRST_LOG_ID);
         for (group, membership) in other.moved {
             if self.moved.get(&group).map_or(founded, |known| known.since) < membership.since {

@@ -24,19 +24,19 @@ use crate::status::Phase;
 use crate::storage::Disk;
 use crate::{Client, GroupCounts, Progress};
 
-const PARENT: Group = Group::Records(Shard(0));
-const CHILD: Group = Group::Records(Shard(1));
+pub(super) const PARENT: Group = Group::Records(Shard(0));
+pub(super) const CHILD: Group = Group::Records(Shard(1));
 const UNREPLICATED: Shape = Shape { nodes: 2, replicas: 1, ..SHAPE };
-const KEYS: usize = 100;
+pub(super) const KEYS: usize = 100;
 /// Ample for a parent to drop its copies, if it may.
 const DROP_MS: u64 = 3000;
 const FIRST_PAGES_MS: u64 = 30;
 
-fn keys() -> impl Iterator<Item = Key> {
+pub(super) fn keys() -> impl Iterator<Item = Key> {
     (0..KEYS).map(|number| Key::user(&number.to_string()))
 }
 
-fn play(world: &mut World, script: impl AsyncFnOnce(Client) + 'static) {
+pub(super) fn play(world: &mut World, script: impl AsyncFnOnce(Client) + 'static) {
     let player = world.add_client(async move |client| script(client).await);
     await_handovers(world, player);
 }
@@ -181,7 +181,8 @@ fn a_child_that_started_after_its_parent_forgot_it_is_filled_where_it_is() {
     let mut world = World::new(0, Shape { nodes: 3, ..UNREPLICATED }, 1 << 10);
     world.run_until("became ready", World::is_ready);
     world.kill(&[0, 1, 2]);
-    let founding = Founding { is_over: false, filled_by: None, initial_nodes: [1].into() };
+    let founding =
+        Founding { attempt: 0, is_over: false, filled_by: None, initial_nodes: [1].into() };
     for node in 0..3 {
         let mut disk = world.nodes[node].disk.state();
         disk.durable.placement.added.insert(CHILD, founding.clone());

@@ -8,6 +8,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 
 use crate::consensus::{self};
+use crate::control::placement::PlacementMap;
 use crate::membership::Nodes;
 use crate::net::{DIAL_TIMEOUT, PATIENCE_MAX};
 use crate::raft::Raft;
@@ -125,6 +126,7 @@ impl Replica {
             let mut abandoned = self.standing.abandoned.lock();
             abandoned.insert(node);
             self.standing.has_drawn.store(false, Ordering::Relaxed);
+            self.standing.has_ruled.store(false, Ordering::Relaxed);
         }
     }
 
@@ -154,6 +156,7 @@ impl Replica {
         while !self.is_member(me) {
             sleep(POLL_INTERVAL).await;
         }
+        let founding = self.context.directory.placement().added.get(&self.group).cloned();
         let mut reports = self.gather_reports().await?;
         self.check_for_old_keys(&reports);
         let abandoned = self.standing.abandoned.lock().clone();
@@ -167,32 +170,55 @@ impl Replica {
         if startup::target(&reports, &abandoned, &created_again()).is_ok() || self.is_verified() {
             self.reclaim(&mut reports).await;
         }
+        let (mut silent, mut removed) = (Nodes::new(), Nodes::new());
         if startup::target(&reports, &abandoned, &created_again())
             .is_ok_and(|target| target.unanimous)
         {
             // With no leader to verify them, these may all be nodes that the group has left.
-            let silent = &self.context.consult_everyone().await? - &abandoned;
-            if !silent.is_empty() {
-                return Ok(Err(Obstacle::Unconsulted(silent.into_iter().collect())));
+            silent = self.context.ask_everyone().await?;
+            let awaited = &(&silent - &abandoned) - &self.context.departed();
+            if !awaited.is_empty() {
+                return Ok(Err(Obstacle::Unconsulted(awaited.into_iter().collect())));
             }
+            // To remove a node that is awaited gives up its history too, though not its data.
+            removed = &silent - self.context.boot.departed_before.get_or_init(Nodes::new);
             let committed_membership = self.context.directory.membership(self.group);
             reports.entry(me).and_modify(|own| own.committed_membership = committed_membership);
             // An old disk may only now have heard that the parent has dropped its copies.
             self.check_for_old_keys(&reports);
         }
-        let target = startup::target(&reports, &abandoned, &created_again());
+        let mut target = startup::target(&reports, &abandoned, &created_again());
+        if let (Err(Obstacle::NeverCreated), Some(founding)) = (&target, founding) {
+            let witnesses = startup::witnesses(&reports);
+            // One that is silent may come back with a log.
+            if !abandoned.is_empty() && witnesses.iter().all(|node| reports.contains_key(node)) {
+                self.found_again(founding.attempt, &abandoned).await?;
+            }
+            return Ok(Err(Obstacle::Emptied(witnesses.into_iter().collect())));
+        }
         let may_lose_them =
             self.standing.may_lose_old_keys.load(Ordering::Relaxed) && !abandoned.is_empty();
         if target.as_ref().is_ok_and(|it| it.unanimous) && self.lacks_old_keys() && !may_lose_them {
             let voters = self.context.directory.membership(self.group).voters;
             return Ok(Err(Obstacle::Lost(voters.into_iter().collect())));
         }
-        if matches!(target, Ok(CatchUpTarget { unanimous: true, .. }))
+        if let Ok(target @ CatchUpTarget { unanimous: true, .. }) = &mut target
             && startup::may_have_gone_back(&reports, &abandoned, &created_again())
         {
+            if abandoned.is_empty() && !removed.is_empty() {
+                *target = target.skipping_terms(&reports);
+            }
+            let is_by_word = !abandoned.is_empty() || !removed.is_empty();
+            if is_by_word && !self.standing.has_ruled.load(Ordering::Relaxed) {
+                self.record_word(&abandoned, &silent, target.term()).await?;
+            }
             let untold = self.announce_incarnation(&abandoned).await?;
             if !untold.is_empty() {
                 return Ok(Err(Obstacle::Unconsulted(untold.into_iter().collect())));
+            }
+            if let Some(membership) = startup::stranded_membership(&reports, *target) {
+                self.context.learn(PlacementMap::of_group(self.group, membership)).await?;
+                return Ok(Err(Obstacle::Awaiting(Vec::new())));
             }
         }
         Ok(target)
@@ -252,6 +278,18 @@ impl Replica {
         self.standing.waited().clamp(DIAL_TIMEOUT, PATIENCE_MAX)
     }
 
+    /// For a group that is to go on from `term`, by an operator's word, without what the `silent` know.
+    async fn record_word(&self, abandoned: &Nodes, silent: &Nodes, term: u64) -> io::Result<()> {
+        self.context.rule_out(silent).await?;
+        // A replica whose Raft runs already skips no terms.
+        if !abandoned.is_empty() && self.raft.get().is_none() {
+            self.record_given_up(abandoned, term).await?;
+        }
+        let latest = self.standing.abandoned.lock();
+        self.standing.has_ruled.store(*latest == *abandoned, Ordering::Relaxed);
+        Ok(())
+    }
+
     /// Returns the nodes that may not have heard of it, other than the `abandoned`.
     async fn announce_incarnation(&self, abandoned: &Nodes) -> io::Result<Nodes> {
         if !self.standing.has_drawn.load(Ordering::Relaxed) {
@@ -259,7 +297,9 @@ impl Replica {
                 group = %self.group,
                 "nothing shows that this group has all its writes, so workers will start afresh"
             );
+            let children = self.started_children(&self.context.directory.placement());
             self.context.begin_incarnation().await?;
+            self.standing.children_to_repair.lock().extend(children.into_iter().map(|it| it.0));
             // Only now, since this may be cancelled. And not for a node that was abandoned meanwhile.
             let latest = self.standing.abandoned.lock();
             self.standing.has_drawn.store(*latest == *abandoned, Ordering::Relaxed);
