@@ -53,6 +53,9 @@ pub struct Submission {
     pub(crate) bytes: u32,
     #[serde(skip)]
     pub(crate) is_timed: bool,
+    /// How often this worker has dated it anew.
+    #[serde(skip)]
+    pub(crate) datings: u8,
     /// It travels beside the submission, whose layout cannot grow.
     #[serde(skip)]
     pub(crate) lag: ClockLag,
@@ -131,6 +134,7 @@ impl Submission {
             shape,
             bytes,
             is_timed: false,
+            datings: 0,
             lag: ClockLag::NONE,
             new_date: None,
             trial_misses: 0,
@@ -153,7 +157,7 @@ impl Submission {
         let latest_ms = time.latest?.after_ms(0);
         let now_ms = time.earliest.passed_ms(latest_ms).max(self.now_ms()).max(passed_ms);
         let new_date = Some((now_ms, ClockLag::between(now_ms, latest_ms)));
-        Some(Self { new_date, ..self.clone() })
+        Some(Self { new_date, datings: self.datings.saturating_add(1), ..self.clone() })
     }
 
     /// Lets it begin only while `bearer`'s credential is good, at whichever worker it has come to.

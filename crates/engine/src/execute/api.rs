@@ -129,6 +129,7 @@ impl workflow::Transaction for Api<'_, '_> {
 
     fn set_expiring(&mut self, key: &str, value: Value, deadline: Deadline) -> Result<(), Stop> {
         self.set(key, Some(value.clone()))?;
+        self.keys.deadlines.sets_a_time = true;
         self.expiry.write(self.keys, key, value, deadline)
     }
 
@@ -211,6 +212,7 @@ impl workflow::Transaction for Api<'_, '_> {
             .and_then(|name| used_twin(name, self.keys).ok()?);
         let id = twin.as_deref().or(id.as_deref());
         id.map_or(Ok(()), |id| check_identified(self.keys, id, self.expiry.view))?;
+        self.keys.deadlines.sets_a_time = true;
         if self.keys.deadlines.has_delay {
             self.keys.deadlines.note_end(timer.at_ms);
         }

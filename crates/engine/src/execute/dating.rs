@@ -17,6 +17,10 @@ use crate::transaction::Transaction;
 /// A deadline is near within this time. A pause that ends no tenure is a small part of a longer life.
 const NEAR_MS: u64 = 60_000;
 
+/// A run's keys may be named after its date, so that each new date makes it wait again. After so many
+/// it keeps its date where it can. Its lives and delays count from the present even so.
+const DATINGS_MAX: u8 = 3;
+
 /// Whether `run` must wait for a reading of the time: see `coordinator/reading_time.rs`.
 pub(super) fn needs_time(run: &Run, transaction: &Transaction<'_>) -> bool {
     let Some(deadline_ms) = transaction.deadlines.first_ms() else { return false };
@@ -42,6 +46,22 @@ pub(super) fn date_if_old(run: &mut Run, time: StoreTime) {
     {
         run.submission = Arc::new(new);
     }
+}
+
+/// For a run that has set a deadline or a timer by `time`, which its part began with. Brings that and
+/// the run's date up to `present`, and says whether it must run again.
+pub(super) fn catch_up(run: &mut Run, time: &mut StoreTime, present: StoreTime) -> bool {
+    let Some(present_ms) = present.latest.map(|it| it.after_ms(0)) else { return false };
+    let is_old = |then_ms: u64| present_ms > then_ms.saturating_add(CLOCK_TOLERANCE_MS);
+    let old = &run.submission;
+    if !is_old(taken_ms(old, present)) {
+        return false;
+    }
+    *time = present;
+    if let Some(new) = old.dated_anew(present, 0).filter(|_| old.datings < DATINGS_MAX) {
+        run.submission = Arc::new(new);
+    }
+    true
 }
 
 /// Whether what `run` has done with deadlines does not fit its date.

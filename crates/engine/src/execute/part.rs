@@ -5,6 +5,7 @@
 //! that they share. It takes their true values from a [`Carry`] before it starts.
 
 use std::borrow::Cow;
+use std::mem;
 use std::sync::{Arc, Mutex};
 
 use leaseflow_protocol::feed::{Abort, CallerMark, Change};
@@ -20,7 +21,7 @@ use leaseflow_protocol::workflow::Runner;
 use leaseflow_protocol::{SnapshotEpoch, Tenure, Value, prefetch};
 use smallvec::SmallVec;
 
-use super::dating::{date_anew, date_if_old, is_outdated, needs_time};
+use super::dating::{catch_up, date_anew, date_if_old, is_outdated, needs_time};
 use super::full_disks;
 use super::neighbours::Neighbours;
 use super::perform::{passed_a_limit, perform};
@@ -201,7 +202,7 @@ impl Part {
         carry.pass_to(self.number, &mut self.cells);
         let (mut journaled_bytes, setting) = (0, (self.tenure, &*self.view));
         let (mut neighbours, mut chain) = (Neighbours::default(), Chain::new());
-        let (store_time, keeps) = (runner.store_time(), self.keeps_before_images);
+        let (mut store_time, keeps) = (runner.store_time(), self.keeps_before_images);
         let mut answered_bytes = 0;
         for run in &mut self.runs {
             let indexes = &self.cell_indexes[run.cells.clone()];
@@ -221,6 +222,7 @@ impl Part {
             // Its keys keep changing, perhaps because it names them after a portion.
             counters.era = era.filter(|_| !run.reserves);
             let mut trying = self.view.trial.as_ref().and_then(|it| Trying::of(it, run, runner));
+            let mut has_caught_up = false;
             run.end = loop {
                 let mut transaction = Transaction::new(&mut self.cells, &indexes);
                 transaction.speculate(run.speculates, None);
@@ -243,6 +245,13 @@ impl Part {
                     Ok(answer) if !transaction.has_missed() => {
                         if needs_time(run, &transaction) {
                             break RunEnd::NeedsTime;
+                        }
+                        // Only once, or a run that is slow itself would never end.
+                        if transaction.deadlines.sets_a_time
+                            && !mem::replace(&mut has_caught_up, true)
+                            && catch_up(run, &mut store_time, runner.store_time())
+                        {
+                            continue;
                         }
                         if is_outdated(run, &transaction, self.cutoff_age_ms) {
                             match date_anew(run, store_time, transaction.deadlines.last_passed_ms) {

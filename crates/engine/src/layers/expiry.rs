@@ -11,7 +11,9 @@
 //! Listings and exports only filter, which takes a cutoff: see `commit/cutoffs.rs`.
 //! The store drops the keys that nobody touches: see `relay/reclaiming.rs`.
 
-use leaseflow_protocol::expiry::{ClockLag, LEAD_MS_MAX, sheltered, split_deadline, tombstone};
+use leaseflow_protocol::expiry::{
+    CLOCK_TOLERANCE_MS, ClockLag, LEAD_MS_MAX, sheltered, split_deadline, tombstone,
+};
 use leaseflow_protocol::membership::View;
 use leaseflow_protocol::request::{Code, Problem};
 use leaseflow_protocol::workflow::{Deadline, NotACounter, Stop, count_of};
@@ -139,9 +141,16 @@ impl Expiry<'_> {
         Ok(self.after_ms(keys, 0)?.max(self.now_ms))
     }
 
-    /// The end of a life that begins with this request.
+    /// The end of a life that begins with this run, however long its request has waited.
     fn after_ms(self, keys: &mut Transaction<'_>, life_ms: u64) -> Result<u64, Stop> {
-        let start = keys.store_time.life_start(self.now_ms, self.lag);
+        let time = keys.store_time;
+        let has_waited = |latest_ms: &u64| {
+            let taken = time.when_taken(self.now_ms, self.lag);
+            taken.is_some_and(|it| *latest_ms > it.after_ms(CLOCK_TOLERANCE_MS))
+        };
+        let present_ms = time.latest.map(|it| it.after_ms(0)).filter(has_waited);
+        let lag = present_ms.map_or(self.lag, |it| ClockLag::between(self.now_ms, it));
+        let start = time.life_start(self.now_ms, lag);
         let unknown = || time_unknown(keys, "ttlMs and afterMs count from now");
         Ok(start.ok_or_else(unknown)?.after_ms(life_ms))
     }

@@ -1,4 +1,5 @@
-//! A machine is paused with its clocks, for too short a time to end its tenure.
+//! A run's date is out of date: its machine was paused with its clocks, for too short a time to end
+//! its tenure, or the run has waited.
 
 use leaseflow_protocol::expiry::StoreTime;
 use leaseflow_protocol::request::{Answer, Code, Operation};
@@ -92,4 +93,42 @@ fn only_runs_with_near_deadlines_wait_for_the_time_and_they_keep_no_key() {
     assert_eq!([world.result(plain), world.result(lasting)], [[1], [START_MS + TTL_MS]]);
     world.wait(10_000);
     assert!(matches!(world.answer(waiting), Some(Answer::Refused(it)) if it.code == Code::Timeout));
+}
+
+impl World {
+    /// Lets so long pass by every clock, since [`START_MS`] at `began_ms`. Gives the time then.
+    fn let_pass(&mut self, duration_ms: u64, began_ms: u64) -> u64 {
+        self.wait(duration_ms);
+        let true_ms = START_MS + self.now_ms - began_ms;
+        self.store_time = StoreTime::at(true_ms);
+        true_ms
+    }
+}
+
+#[test]
+fn a_run_that_waits_for_its_keys_loses_none_of_a_life_or_a_delay() {
+    for workflow in ["hold", "hold_until", "remind"] {
+        let mut world = World::believing(START_MS);
+        world.hold(A, Kind::Claim);
+        let (began_ms, ticket) = (world.now_ms, world.take(A, workflow, START_MS));
+        let true_ms = world.let_pass(PAUSE_MS, began_ms);
+        world.release(A, Kind::Claim);
+        world.read_time(true_ms);
+        assert_eq!(world.result(ticket), [true_ms + HOLD_MS], "{workflow}");
+    }
+}
+
+#[test]
+fn nor_does_one_whose_key_is_named_after_its_date_though_each_key_is_slow_to_come() {
+    let mut world = World::believing(START_MS);
+    world.holds_readings = false;
+    world.hold(A, Kind::Claim);
+    let (began_ms, ticket) = (world.now_ms, world.take(A, "hold_by_date_undeclared", START_MS));
+    let mut true_ms = START_MS;
+    while world.answer(ticket).is_none() {
+        true_ms = world.let_pass(200, began_ms);
+        world.let_through(A, Kind::Claim);
+        world.wait(20);
+    }
+    assert_eq!(world.result(ticket), [true_ms + HOLD_MS]);
 }

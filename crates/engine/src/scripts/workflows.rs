@@ -13,7 +13,15 @@ use leaseflow_protocol::{Key, Value};
 
 pub(super) const TTL_MS: u64 = 3_600_000;
 pub(super) const HOLD_MS: u64 = 5000;
-const TIMED: [&str; 5] = ["read_and_tell_time", "lend_until_undeclared", "hold", "remind", "start"];
+const TIMED: [&str; 7] = [
+    "read_and_tell_time",
+    "lend_until_undeclared",
+    "hold",
+    "hold_until",
+    "hold_by_date_undeclared",
+    "remind",
+    "start",
+];
 
 #[derive(Default)]
 pub(super) struct Workflows {
@@ -154,6 +162,17 @@ fn go_by_the_time(
             let deadline = Deadline::After { ttl_ms: HOLD_MS };
             let held = transaction.set_expiring(&keys[0], "1".into(), deadline);
             held.and_then(|()| transaction.expires_at(&keys[0])).map(Vec::from_iter)
+        }
+        "hold_until" => {
+            let deadline = Deadline::At { unix_ms: invocation.now_unix_ms + HOLD_MS };
+            let held = transaction.set_expiring(&keys[0], "1".into(), deadline);
+            held.and_then(|()| transaction.expires_at(&keys[0])).map(Vec::from_iter)
+        }
+        "hold_by_date_undeclared" => {
+            let key = invocation.now_unix_ms.to_string();
+            let held =
+                transaction.set_expiring(&key, "1".into(), Deadline::After { ttl_ms: HOLD_MS });
+            held.and_then(|()| transaction.expires_at(&key)).map(Vec::from_iter)
         }
         "remind" => transaction.start_ms(0).and_then(|start_ms| {
             let at_ms = start_ms + HOLD_MS;

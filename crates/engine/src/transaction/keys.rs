@@ -99,6 +99,8 @@ pub(crate) struct Deadlines {
     pub last_passed_ms: u64,
     /// It has asked what a timer's delay counts from.
     pub has_delay: bool,
+    /// It has set a deadline or a timer, which it may have counted from `tx.now`.
+    pub sets_a_time: bool,
     /// The earliest end of the lives and delays that it has counted from the present.
     first_end_ms: Option<u64>,
 }
