@@ -437,6 +437,7 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [One machine's clock was believed by itself](r3-13-one-machines-clock.md)
 - [A standstill of a worker's clocks shortened lives, and showed keys late](r3-13-standstill-shortens-lives.md)
 - [A run that waited wrote a hold that had already ended](r5-5-waiting-run-loses-its-ttl.md)
+- [Under an id window, a once-only timer ran again](r5-5-timer-id-is-forgotten.md)
 - [A cut between two large zones stopped the third](r3-16-cut-between-large-zones.md)
 - [A burst of large writes took gigabytes](r3-16-burst-of-large-writes.md)
 - [Our own clients gave an old id a new time, and paid twice](r3-2-old-id-gets-a-new-time.md)

@@ -214,11 +214,11 @@ impl Ledger {
         keys.filter_map(|key| Some((key.name(), self.value(key)?)))
     }
 
-    /// The first id that no window would ever forget.
-    pub(crate) fn pinned_id(&self) -> Option<&Key> {
+    /// The ids that no window would ever forget.
+    pub(crate) fn pinned_ids(&self) -> BTreeSet<&str> {
         let date_ms = |key| self.value(key).and_then(split_date).map(|(date_ms, _)| date_ms);
         let ids = self.states.keys().filter(|key| key.space() == Space::Id);
-        ids.filter(|key| date_ms(key).is_some_and(is_pinned)).min()
+        ids.filter(|key| date_ms(key).is_some_and(is_pinned)).map(Key::name).collect()
     }
 
     /// How many of the queues' keys that start with `prefix`, and have so many parts, have ever had

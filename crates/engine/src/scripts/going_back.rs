@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use leaseflow_machines::MemoryStore;
 use leaseflow_protocol::Tenure;
+use leaseflow_protocol::request::{Answer, Operation};
 use leaseflow_protocol::store::{
     Incarnation, Layout, MetaRequest, RecordRequest, Reply, Request, Traces,
 };
@@ -204,6 +205,34 @@ fn a_timer_that_is_set_again_runs_once_at_its_time_whether_or_not_it_was_lost() 
         check_queues(all);
         a.drain_queues();
         assert_eq!(a.commit("read", &["x"], None), [12], "lost {lost:b}");
+    }
+}
+
+/// Unlike an id that a workflow chose, this one is forgotten.
+#[test]
+fn a_timer_that_is_set_again_under_the_id_that_was_made_up_runs_no_more_than_once() {
+    const AT_MS: u64 = 10_000;
+    for lost in losses() {
+        let world = RefCell::new(new_world());
+        set_a_window(&mut world.borrow_mut());
+        let (earlier, [before, ..]) = (world.borrow().copy_of_store(), workers(&world));
+        let ids = [(); 12].map(|()| before.schedule(AT_MS, ""));
+        before.pass(200);
+
+        let world = RefCell::new(world.borrow().gone_back(earlier, lost));
+        let all @ [a, ..] = &workers(&world);
+        ids.iter().for_each(|id| a.set_timer(AT_MS, id));
+        a.pass(AT_MS - a.unix_ms());
+        a.drain_queues();
+        let has_run = |id: &&String| {
+            a.ask(Operation::Outcome { id: id.as_str().into() }) != Answer::Undecided
+        };
+        let waiting = ids.len() - ids.iter().filter(has_run).count();
+        let count = a.commit("read", &["x"], None)[0];
+        a.pass(LONG_AFTER_MS);
+        check_queues(all);
+        a.drain_queues();
+        assert!(a.commit("read", &["x"], None)[0] <= count + waiting as u64, "lost {lost:b}");
     }
 }
 

@@ -19,7 +19,7 @@ use crate::{Counter, Host};
 
 impl Worker<'_> {
     /// Sets a timer that adds to `x`, and gives its id.
-    fn schedule(&self, at_ms: u64, id: &str) -> String {
+    pub(super) fn schedule(&self, at_ms: u64, id: &str) -> String {
         self.commit("schedule_undeclared", &["add", &at_ms.to_string(), id], None);
         match self.ask(Operation::Get { key: "timer".into() }) {
             Answer::Found(Some(made_up)) => serde_json::from_slice(&made_up).unwrap(),
@@ -68,7 +68,7 @@ impl Worker<'_> {
 
 #[test]
 fn an_id_that_a_client_runs_before_its_timer_takes_effect_once() {
-    for id in ["invoice", ""] {
+    for (id, is_made_up) in [("invoice", false), ("", true)] {
         let world = RefCell::new(with_a_window());
         let [a, b, c] = workers(&world);
         let id = a.schedule(a.unix_ms() + LONG_AFTER_MS, id);
@@ -78,7 +78,28 @@ fn an_id_that_a_client_runs_before_its_timer_takes_effect_once() {
         c.run_due_timers();
         assert_eq!(a.count(), 1);
         a.pass(5 * LONG_AFTER_MS);
-        assert!(a.has_forgotten(&id));
+        assert_eq!(a.has_forgotten(&id), is_made_up);
+    }
+}
+
+#[test]
+fn an_id_that_a_workflow_chose_is_for_one_timer_however_many_windows_pass() {
+    for beginning in ["runs", "is cancelled", "was run by a client"] {
+        let world = RefCell::new(with_a_window());
+        let [a, b, _] = workers(&world);
+        if beginning == "was run by a client" {
+            b.commit("add", &["x"], Some("welcome"));
+        }
+        for round in 0..3 {
+            a.schedule(a.unix_ms(), "welcome");
+            if round == 0 && beginning == "is cancelled" {
+                b.ask(Operation::Cancel { id: b.id("welcome") });
+            }
+            a.pass(100);
+            a.run_due_timers();
+            a.pass(5 * LONG_AFTER_MS);
+        }
+        assert_eq!(a.count(), u64::from(beginning != "is cancelled"), "it {beginning}");
     }
 }
 
@@ -86,15 +107,16 @@ fn an_id_that_a_client_runs_before_its_timer_takes_effect_once() {
 fn a_fast_client_that_runs_a_timers_id_may_retry_long_after_the_timer_has_gone() {
     let world = RefCell::new(with_a_window());
     let [a, fast, _] = workers(&world);
-    a.schedule(a.unix_ms(), "invoice");
     fast.clock_error_ms.set(3_600_000);
-    let (workflow, arguments, id) = ("add".into(), r#"["x"]"#.into(), Some(fast.id("invoice")));
-    let pay = Operation::Run { workflow, arguments, id };
-    a.ask(pay.clone());
-    a.run_due_timers();
-    a.pass(5 * LONG_AFTER_MS);
-    a.ask(pay);
-    assert_eq!(a.count(), 1);
+    for (id, count) in [("invoice", 1), ("", 2)] {
+        let id = Some(fast.id(&a.schedule(a.unix_ms(), id)));
+        let pay = Operation::Run { workflow: "add".into(), arguments: r#"["x"]"#.into(), id };
+        a.ask(pay.clone());
+        a.run_due_timers();
+        a.pass(5 * LONG_AFTER_MS);
+        a.ask(pay);
+        assert_eq!(a.count(), count);
+    }
 }
 
 #[test]
@@ -195,7 +217,7 @@ fn timers_from_a_backup_of_the_first_format_run_once_each() {
     a.run_due_timers();
     assert_eq!(a.count(), 3);
     a.pass(5 * LONG_AFTER_MS);
-    assert!(timers.iter().all(|(id, _)| a.has_forgotten(id)));
+    assert!(timers.iter().all(|(id, is_chosen)| a.has_forgotten(id) != *is_chosen));
 }
 
 #[test]

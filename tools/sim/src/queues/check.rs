@@ -53,8 +53,13 @@ impl World {
             |number| self.ledger.value(&Key::user(&posted_key(number))).map(parse::<Posted>);
         check_events(log, |number| posted(number).is_some())?;
         require!(log.early.is_none(), Invariant, "{:?} ran early by the store's clock", log.early);
-        let pinned = self.ledger.pinned_id();
-        require!(pinned.is_none(), Progress, "{pinned:?} is still pinned, with no timer queued");
+        let mut pinned = self.ledger.pinned_ids();
+        let committed = log.posts.iter().filter(|post| posted(post.number).is_some());
+        let chosen = committed.flat_map(|post| &post.timers).filter_map(|(_, id)| id.as_deref());
+        for id in BTreeSet::from_iter(chosen) {
+            require!(pinned.remove(id), ExactlyOnce, "a window may forget the timer {id}");
+        }
+        require!(pinned.is_empty(), Progress, "{pinned:?} are still pinned, with no timer queued");
         for post in &log.posts {
             let timers = posted(post.number);
             let is_decided = self.ledger.has_had_a_value(&Key::id(&post_id(post.number)));

@@ -12,8 +12,9 @@ use leaseflow_protocol::workflow::Stop;
 use leaseflow_protocol::{Key, Space};
 use serde::{Deserialize, Serialize};
 
-use super::format::{Message, TIMERS, Timer, chunk_key, decode, pointer_to, read, write};
+use super::format::{Guard, Message, TIMERS, Timer, chunk_key, decode, pointer_to, read, write};
 use super::index::{Due, Name, Pointer};
+use super::posting::{is_made_up, pin};
 use super::sites::Site;
 use crate::ids::Set;
 use crate::transaction::Transaction;
@@ -229,8 +230,12 @@ pub(crate) fn remove(
     Ok(removed)
 }
 
-/// From now on the id's outcome is kept for a window, like any other.
+/// From now on the id's outcome is kept for a window, like any other. But only its outcome keeps an id
+/// that a workflow chose from being scheduled again, so that stays pinned.
 fn release_id(keys: &mut Transaction<'_>, timer: &Timer, date_ms: u64) -> Result<(), Stop> {
+    if timer.guard != Guard::Checksum && !is_made_up(&timer.id) {
+        return pin(keys, &timer.id);
+    }
     let stored = keys.read(Space::Id, &timer.id)?;
     if let Some((old_ms, outcome)) = stored.as_deref().and_then(split_date)
         && (is_pinned(old_ms) || old_ms < date_ms)

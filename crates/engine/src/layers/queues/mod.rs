@@ -25,8 +25,9 @@
 //! - A timer runs under an id, so however often it is delivered, it takes effect once.
 //! - While a timer's message exists, its id is pinned, so no id window forgets it. It holds a
 //!   placeholder, and then the outcome, whether the timer, a client or a cancel decides that. So a
-//!   timer may run however late. Removing the message unpins the id, at a date no earlier than any
-//!   delivery, or the client that decided it, said that it was first sent (rule 14).
+//!   timer may run however late. An id that a workflow chose stays pinned for good. Removing the message
+//!   unpins one that was made up, at a date no earlier than any delivery, or the client that decided
+//!   it, said that it was first sent (rule 14).
 //!
 //! Removed messages cost nothing, and a backlog rests in the store. It is scanned only if the store
 //! may have gone back, which can break any of those rules. So no step takes one for granted.

@@ -209,6 +209,11 @@ impl<'a> Posting<'a> {
                 let spare = Timer { id, guard: Guard::Placeholder, at_ms, workflow, arguments };
                 self.timers.push((spare, fingerprint));
             }
+            if Some(id) != self.sender.id && !is_made_up(id) {
+                // A client or an earlier release may have left its outcome to the id window. A miss
+                // does not stop the run, as above.
+                _ = pin(transaction, id);
+            }
             return Ok(Scheduled::Repeat(id.to_owned()));
         }
         let (guard, id) = (
@@ -278,7 +283,7 @@ fn outbox_to_miss(transaction: &Transaction<'_>, tenure: Tenure, priority: Prior
 }
 
 /// Whether [`Posting`] made `id` up. No id of a user's own does by chance, however alike it looks.
-fn is_made_up(id: &str) -> bool {
+pub(super) fn is_made_up(id: &str) -> bool {
     id.rsplit_once('-')
         .is_some_and(|(stem, _)| stem.starts_with("timer-") && with_checksum(stem) == id)
 }
@@ -297,6 +302,14 @@ pub(crate) fn check_restored(name: &str, value: &[u8]) -> bool {
         && name.len() <= KEY_BYTES_MAX
         && messages_in(name, value).is_some_and(|messages| messages.iter().all(is_fit))
         && (!name.starts_with("t/") || try_decode::<u64>(value).is_some())
+}
+
+/// Keeps the id's outcome, if it has one, from any id window.
+pub(super) fn pin(transaction: &mut Transaction<'_>, id: &str) -> Result<(), Stop> {
+    if let Some(pinned) = transaction.read(Space::Id, id)?.as_deref().and_then(with_pin) {
+        transaction.write(Space::Id, id, Some(pinned));
+    }
+    Ok(())
 }
 
 /// An id's value once it is pinned, unless it is already.
