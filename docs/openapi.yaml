@@ -806,13 +806,17 @@ paths:
       x-scope: admin
       summary: Set how long ids are kept
       parameters:
+        - name: floor_ms
+          in: query
+          description: Replaces the body's horizon with the cluster's time less the length, or with this if that is later. Give 0 unless you restore another cluster's horizon.
+          schema: { type: integer, format: int64, minimum: 0 }
         - name: Leaseflow-Seen-Revision
           in: header
           description: If the window was set after this revision of the view, nothing changes.
           schema: { type: integer, format: int64, minimum: 0 }
         - $ref: "#/components/parameters/Timeout"
       requestBody:
-        description: Give the time now, less the length, as the horizon. It can never be lowered.
+        description: A horizon can never be lowered, so prefer `floor_ms` to your own clock. One that the cluster's clocks have not passed is refused.
         required: true
         content: { application/json: { schema: { $ref: "#/components/schemas/IdWindow" } } }
       responses:

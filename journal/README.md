@@ -47,6 +47,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [Keys that expire](expiry.md), by two clocks
 - [Confirming batches](confirmed-batches.md): a killed import undoes nothing, with no clock
 - [The store's time](store-time.md), from a majority of its nodes' clocks
+- [Nothing is done by a time that is not known](known-time.md)
 - [Events and timers](events.md): queues made of ordinary keys
 
 **The store**

@@ -438,6 +438,12 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [A standstill of a worker's clocks shortened lives, and showed keys late](r3-13-standstill-shortens-lives.md)
 - [A run that waited wrote a hold that had already ended](r5-5-waiting-run-loses-its-ttl.md)
 - [Under an id window, a once-only timer ran again](r5-5-timer-id-is-forgotten.md)
+- [One fast machine set the id horizon days ahead](r5-5-horizon-set-days-ahead.md)
+- [One machine passed for several clocks](r5-5-one-machine-passes-for-several.md)
+- [A reading was counted on by one machine's clock](r5-5-reading-is-counted-on.md)
+- [A listing showed an expired key again](r5-5-listing-shows-an-expired-key.md)
+- [A timer waited for a slow worker's clock](r5-5-timer-waits-for-a-slow-worker.md)
+- [A worker that booted in 1970 aborted sound payments](r5-5-boot-in-1970-aborts.md)
 - [A cut between two large zones stopped the third](r3-16-cut-between-large-zones.md)
 - [A burst of large writes took gigabytes](r3-16-burst-of-large-writes.md)
 - [Our own clients gave an old id a new time, and paid twice](r3-2-old-id-gets-a-new-time.md)

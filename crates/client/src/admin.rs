@@ -327,15 +327,16 @@ impl Client {
         seen: u64,
         IdWindow { length_ms, horizon_ms }: IdWindow,
     ) -> Result<Option<IdWindow>, Error> {
-        // A horizon never falls, so this machine's clock alone must not raise it.
+        // A worker goes by `floor_ms` and the cluster's time. One of the last release takes this horizon.
         let now_ms = unix_ms().min(self.latest_server_ms().await?);
         let trailing_ms = length_ms.map_or(0, |length_ms| now_ms.saturating_sub(length_ms));
         let window = IdWindow { length_ms, horizon_ms: horizon_ms.max(trailing_ms) };
         let body = serde_json::to_vec(&window).expect("a window is plain data");
         let condition = Some((SEEN_REVISION_HEADER, seen));
-        let answer = self.request_if(condition, Method::PUT, "/v1/id-window", body);
+        let path = format!("/v1/id-window?floor_ms={horizon_ms}");
+        let answer = self.request_if(condition, Method::PUT, &path, body);
         let set: IdWindow = self.json(answer.await?).await?;
-        Ok((set.length_ms == length_ms && set.horizon_ms >= window.horizon_ms).then_some(set))
+        Ok((set.length_ms == length_ms && set.horizon_ms >= horizon_ms).then_some(set))
     }
 
     /// The end of the second that a worker dates its answer with.

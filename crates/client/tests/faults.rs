@@ -535,9 +535,12 @@ async fn a_clock_that_is_ahead_does_not_shorten_the_id_window() {
     let set = IdWindow { length_ms: Some(60_000), horizon_ms: 40_000 };
     let serving = async {
         let status = worker.respond(&answer("{}")).await;
-        (status, worker.respond(&answer(&serde_json::to_string(&set).unwrap())).await)
+        let json = serde_json::to_string(&set).unwrap();
+        let (mut setting, mut sent) = (worker.respond(&answer(&json)).await, vec![0; json.len()]);
+        setting.read_exact(&mut sent).await.unwrap();
+        assert_eq!(sent, json.as_bytes());
+        (status, setting)
     };
-    // It takes a lower horizon than it asked for to be somebody else's.
     let setting = client.set_id_window_as_of(0, IdWindow { horizon_ms: 0, ..set });
     assert_eq!(tokio::join!(setting, serving).0.unwrap(), Some(set));
 }

@@ -1,6 +1,6 @@
 //! Moving the *horizon*, the old end of the window in which clients' ids are remembered.
 //!
-//! It trails the wall clock, but never runs much faster than the membership service's logical one.
+//! It trails the lower bound on the time, but never runs much faster than the membership service's logical one.
 //! So a wall clock that leaps ahead, and is put right, costs only a little of the window. Ids are
 //! forgotten up to a horizon only once every member has heard of it, and so refuses the requests
 //! that they belonged to (rule 14).
@@ -55,17 +55,24 @@ impl Horizon {
         horizon_ms.saturating_add(length_ms.unwrap_or(0)).min(self.moved_wall_ms)
     }
 
-    /// Takes a step, if one is due and every member `has_seen` the revision with the last.
+    pub(crate) fn is_due(&self, clock_ms: u64) -> bool {
+        let step_ms = |length_ms: u64| STEP_MS_MIN.max(length_ms / STEPS_PER_WINDOW);
+        self.window.length_ms.is_some_and(|it| clock_ms - self.moved_ms >= step_ms(it))
+    }
+
+    /// Takes a step behind `passed_ms`, if one is due and every member `has_seen` the revision with
+    /// the last.
     pub(crate) fn advance(
         &mut self,
         (wall_ms, clock_ms): (u64, u64),
+        passed_ms: u64,
         has_seen: impl FnOnce(u64) -> bool,
         is_snapshot_open: bool,
         revision: &mut u64,
     ) {
         let IdWindow { length_ms: Some(length_ms), horizon_ms } = self.window else { return };
         let elapsed_ms = clock_ms - self.moved_ms;
-        if elapsed_ms < STEP_MS_MIN.max(length_ms / STEPS_PER_WINDOW) || !has_seen(self.moved_in) {
+        if !self.is_due(clock_ms) || !has_seen(self.moved_in) {
             return;
         }
         // A backup that had a timer and lacked its outcome would run it again.
@@ -75,7 +82,7 @@ impl Horizon {
             self.forget_before_ms = horizon_ms;
         }
         let reach_ms = horizon_ms.saturating_add(elapsed_ms + elapsed_ms / CATCH_UP_DIVISOR);
-        self.window.horizon_ms = wall_ms.saturating_sub(length_ms).clamp(horizon_ms, reach_ms);
+        self.window.horizon_ms = passed_ms.saturating_sub(length_ms).clamp(horizon_ms, reach_ms);
         assert!(self.forget_before_ms <= horizon_ms, "rule 14: ids outlast an unheard horizon");
         *revision += 1;
         (self.moved_in, self.moved_ms, self.moved_wall_ms) = (*revision, clock_ms, wall_ms);

@@ -11,7 +11,7 @@ use leaseflow_protocol::membership::{
     self, Changes, DeploymentId, ExpiryReason, Note, Profile, View,
 };
 use leaseflow_protocol::standby::StandbyRequest;
-use leaseflow_protocol::store::{Basis, MetaRequest, Numbers, Reply};
+use leaseflow_protocol::store::{Basis, MachineId, MetaRequest, Numbers, Reply};
 use leaseflow_protocol::trial::{TrialRequest, TrialState};
 use leaseflow_protocol::version::ClusterVersion;
 use serde::{Deserialize, Serialize};
@@ -154,10 +154,17 @@ impl Meta {
             MetaRequest::Clock => {
                 Reply::Clock { unix_ms: wall_ms, uptime_ms: self.membership.lease_clock_ms() }
             }
-            MetaRequest::Clocks(given) => {
-                Reply::Clocks(self.membership.exchange_clocks(given, Basis::OwnClock))
+            MetaRequest::Clocks(given) => Reply::Clocks(self.membership.exchange_clocks(
+                MachineId::default(),
+                given,
+                Basis::OwnClock,
+            )),
+            MetaRequest::Testify(given, basis) => {
+                self.membership.testify(MachineId::default(), given, basis)
             }
-            MetaRequest::Testify(given, basis) => self.membership.testify(given, basis),
+            MetaRequest::TestifyOn(machine, given, basis) => {
+                self.membership.testify(machine, given, basis)
+            }
             MetaRequest::Succession => Reply::Succession(self.membership.succession()),
             MetaRequest::BeginSuccession { incarnation, traces } => {
                 self.membership.begin_succession(incarnation, &traces);

@@ -17,7 +17,10 @@ pub mod wire;
 
 use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, TcpListener};
+use std::sync::LazyLock;
 use std::time::SystemTime;
+
+use leaseflow_protocol::store::MachineId;
 
 /// After an election, every worker calls at once.
 const BACKLOG_CONNECTIONS_MAX: i32 = 4096;
@@ -38,6 +41,15 @@ pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
         };
         io::Error::new(error.kind(), message)
     })
+}
+
+/// The machine whose clocks this process reads. It is the default if the kernel does not say.
+pub fn machine_id() -> MachineId {
+    static ID: LazyLock<MachineId> = LazyLock::new(|| {
+        let boot_id = std::fs::read("/proc/sys/kernel/random/boot_id");
+        boot_id.map(|text| MachineId::of(&text)).unwrap_or_default()
+    });
+    *ID
 }
 
 /// The wall clock, as processes tell it to each other. Nothing relies on it to be right.

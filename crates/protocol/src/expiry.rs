@@ -4,7 +4,8 @@
 //! records, handoffs and backups know nothing of it.
 //!
 //! The time is an interval, as in Spanner. A life ends by its [`Earliest`] bound, and begins at its
-//! [`Latest`]. Between the two, nobody knows whether a deadline has passed.
+//! [`Latest`]. Between the two, nobody knows whether a deadline has passed. The engine's
+//! `relay/timekeeping.rs` has the rule for acting on them.
 
 use serde::{Deserialize, Serialize};
 
@@ -132,6 +133,8 @@ pub struct StoreTime {
     pub latest: Option<Latest>,
     /// A life that begins by this is not too long. It ends none.
     reached_ms: u64,
+    /// The lower bound as it was read, before this machine's clock counted on from it.
+    read: Earliest,
 }
 
 impl StoreTime {
@@ -141,7 +144,24 @@ impl StoreTime {
             earliest: Earliest(earliest_ms),
             latest: Some(Latest(latest_ms)),
             reached_ms: earliest_ms,
+            read: Earliest(earliest_ms),
         }
+    }
+
+    /// So much later, by this machine's clock alone.
+    #[must_use]
+    pub fn counted_on(self, elapsed_ms: u64) -> Self {
+        Self {
+            earliest: Earliest(self.earliest.0 + elapsed_ms),
+            latest: self.latest.map(|it| Latest(it.0 + elapsed_ms)),
+            reached_ms: self.reached_ms + elapsed_ms,
+            read: self.read,
+        }
+    }
+
+    /// Whether the reading had itself reached this deadline. No key ends without that.
+    pub fn was_read_past(self, deadline_ms: u64) -> bool {
+        deadline_ms <= self.read.passed_ms(deadline_ms)
     }
 
     /// For a worker that has counted on to `reached_ms` from a lower bound, which has since fallen.

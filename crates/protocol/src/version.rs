@@ -92,6 +92,9 @@ impl ClusterVersion {
     pub const STREAMS: Self = Self(26);
     /// A candidate asks for a vote on the connection of its pre-vote.
     pub const ONE_DIAL_ELECTIONS: Self = Self(26);
+    /// A worker says [which machine](crate::store::MachineId) its clock is on. A store that has stood
+    /// still is not believed once its witness leaves, and the ids' horizon heeds the workers' clocks.
+    pub const MACHINE_VOTES: Self = Self(27);
     /// The last release's. A worker serves no earlier one: it raises such a cluster to this first.
     pub const OLDEST_SERVED: Self = Self(26);
     /// The last of these.

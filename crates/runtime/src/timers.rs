@@ -11,6 +11,7 @@ const ID_REUSED: &CStr =
     c"id_reused: this timer's id was first used with another workflow or other \
     arguments, so it would never run; give it another id, or none";
 
+const TOO_FAR: &CStr = c"a timer may be at most ten years ahead; its time is in milliseconds";
 const BEFORE_2001: &CStr =
     c"a time must be Unix milliseconds, and this one is before 2001; add tx.now to a length of \
     time, multiply Unix seconds by 1000, or use Math.max(tx.now, ...) if it may mean at once";
@@ -54,6 +55,12 @@ impl EarlyTimes {
     }
 }
 
+/// Call it before a time is refused. It stops the run if `tx.now` is in doubt, since the fault may
+/// then be this machine's clock, and an abort would use up the id.
+pub(crate) fn check_now(transaction: &mut dyn Transaction, now_unix_ms: u64) -> Result<(), Stop> {
+    transaction.start_ms(now_unix_ms).map(drop)
+}
+
 /// Gives the timer's id, or the rule that it breaks.
 ///
 /// The prelude has checked the options, and joined them as "TIME ID WORKFLOW". ID may be empty.
@@ -65,16 +72,18 @@ pub(crate) fn schedule(
     now_unix_ms: u64,
     early_times: EarlyTimes,
 ) -> Result<Result<String, &'static CStr>, Stop> {
-    let is_near = |at_ms: &u64| *at_ms <= now_unix_ms.saturating_add(TIMER_DELAY_MS_MAX);
     let is_delay = options.starts_with('+');
     let mut options = options.splitn(3, ' ');
-    let at_ms = options.next().and_then(|at_ms| at_ms.parse().ok()).filter(is_near);
+    let at_ms = options.next().and_then(|at_ms| at_ms.parse::<u64>().ok());
     let id = options.next().filter(|id| !id.is_empty());
     let (Some(at_ms), true, Some(workflow)) = (at_ms, id.is_none_or(is_id), options.next()) else {
-        return Ok(Err(c"a timer may be at most ten years ahead; its time is in milliseconds"));
+        return Ok(Err(TOO_FAR));
     };
-    if let Err(rule) = early_times.check(at_ms, now_unix_ms, is_delay) {
-        return Ok(Err(rule));
+    let is_near = at_ms <= now_unix_ms.saturating_add(TIMER_DELAY_MS_MAX);
+    let checked =
+        if is_near { early_times.check(at_ms, now_unix_ms, is_delay) } else { Err(TOO_FAR) };
+    if let Err(rule) = checked {
+        return check_now(transaction, now_unix_ms).map(|()| Err(rule));
     }
     // It would only replay this run's outcome. But a timer may repeat itself.
     let is_own = id.zip(transaction.id()).is_some_and(|(id, own)| unquoted(id) == unquoted(own));

@@ -209,6 +209,7 @@ fn start_shell(
     let (tasks, gate) = (Tasks::default(), Arc::new(Gate::new(store)));
     let queues = Arc::new(Queues::new(gate.layout().clone()));
     former.iter().for_each(|former| queues.inherit(&former.queues));
+    queues.place_on(leaseflow_net::machine_id());
     if config.trust_clock {
         queues.trust_clock();
     }

@@ -1,10 +1,10 @@
-//! Making sure that this machine's clocks have not stood still, before a run goes by them.
+//! Making sure that this machine's clocks have neither stood still nor leapt, before a run goes by them.
 //!
 //! A virtual machine can be paused with all its clocks, and nothing on it can tell until it hears
 //! another. A request that comes just after a pause of a second would get a life that is a second
-//! short, or see a key a second late. So a run that meets or sets a deadline in the near future has
-//! no effects, unless the store's time has been read since its request came. It lets its keys go,
-//! waits for such a reading, and runs again. If that shows a standstill, the run is dated anew.
+//! short, or see a key a second late. A leap would end a key early. So a run that lacks the reading
+//! which [the rule](crate::relay) asks for has no effects. It lets its keys go, waits for a reading,
+//! and runs again. If that shows a standstill, the run is dated anew.
 //!
 //! - One reading is out at a time, and serves every request that came before it began.
 //! - No other run waits, and nor does the journal.
@@ -53,7 +53,8 @@ impl Coordinator {
     pub(super) fn await_time(&mut self, id: JobId) {
         let job = &mut self.jobs[id];
         if self.cx.time_readings.covers(job.arrival) {
-            return self.route(id);
+            // The last reading may not have reached a deadline that it has found passed.
+            job.arrival = self.cx.time_readings.count_arrival();
         }
         job.crossed_workers |= self.leases.let_go(id);
         (job.phase, job.has_turn) = (Phase::AwaitingTime, false);

@@ -213,9 +213,6 @@ impl workflow::Transaction for Api<'_, '_> {
         let id = twin.as_deref().or(id.as_deref());
         id.map_or(Ok(()), |id| check_identified(self.keys, id, self.expiry.view))?;
         self.keys.deadlines.sets_a_time = true;
-        if self.keys.deadlines.has_delay {
-            self.keys.deadlines.note_end(timer.at_ms);
-        }
         self.posting.schedule(self.keys, Schedule { id, ..timer })
     }
 }

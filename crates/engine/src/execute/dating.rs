@@ -14,18 +14,15 @@ use crate::layers::expiry::DATE_AGE_MS_MAX;
 use crate::submission::Submission;
 use crate::transaction::Transaction;
 
-/// A deadline is near within this time. A pause that ends no tenure is a small part of a longer life.
-const NEAR_MS: u64 = 60_000;
-
 /// A run's keys may be named after its date, so that each new date makes it wait again. After so many
 /// it keeps its date where it can. Its lives and delays count from the present even so.
 const DATINGS_MAX: u8 = 3;
 
-/// Whether `run` must wait for a reading of the time: see `coordinator/reading_time.rs`.
+/// Whether `run` must wait for a reading of the time, by the rule in `relay/timekeeping.rs`.
 pub(super) fn needs_time(run: &Run, transaction: &Transaction<'_>) -> bool {
-    let Some(deadline_ms) = transaction.deadlines.first_ms() else { return false };
-    let taken_ms = taken_ms(&run.submission, transaction.store_time);
-    !run.has_read_time && deadline_ms <= taken_ms.saturating_add(NEAR_MS)
+    let deadlines = &transaction.deadlines;
+    deadlines.needs_upper_bound() && !run.has_read_time
+        || !transaction.store_time.was_read_past(deadlines.last_ended_ms)
 }
 
 /// The time that its deadlines go by.
@@ -36,12 +33,16 @@ fn taken_ms(submission: &Submission, time: StoreTime) -> u64 {
 
 /// A timer has no caller whose moment it must keep, and after a pause its date may be seconds old.
 /// It is dated only once this way, since its keys may be named after its date. Any other run keeps its
-/// date for as long as the tombstones of later deadlines are sure to last.
-pub(super) fn date_if_old(run: &mut Run, time: StoreTime) {
+/// date for as long as the tombstones of later deadlines are sure to last. None do before the store's
+/// `horizon_ms`, which is past the present only after every clock was ahead.
+pub(super) fn date_if_old(run: &mut Run, time: StoreTime, horizon_ms: u64) {
     let old = &run.submission;
     let is_new_timer = matches!(old.command, Command::Timer(..)) && old.new_date.is_none();
     let age_ms_max = if is_new_timer { CLOCK_TOLERANCE_MS } else { DATE_AGE_MS_MAX };
-    if time.earliest.passed_ms(0) > old.now_ms() + age_ms_max
+    let lacks_tombstones = old.now_ms() < horizon_ms
+        && old.datings < DATINGS_MAX
+        && time.latest.is_some_and(|it| time.earliest.passed_ms(it.after_ms(0)) > old.now_ms());
+    if (time.earliest.passed_ms(0) > old.now_ms() + age_ms_max || lacks_tombstones)
         && let Some(new) = old.dated_anew(time, 0)
     {
         run.submission = Arc::new(new);
@@ -68,7 +69,7 @@ pub(super) fn catch_up(run: &mut Run, time: &mut StoreTime, present: StoreTime) 
 pub(super) fn is_outdated(run: &Run, transaction: &Transaction<'_>, cutoff_age_ms: u64) -> bool {
     transaction.deadlines.last_passed_ms > run.submission.now_ms()
         || is_late(transaction, cutoff_age_ms)
-        || transaction.deadlines.first_ms().is_some() && came_outdated(run, transaction.store_time)
+        || transaction.deadlines.needs_upper_bound() && came_outdated(run, transaction.store_time)
 }
 
 /// Whether its date was already old when it came to this worker. The clocks of the machine that

@@ -216,7 +216,7 @@ impl Part {
                 chain.push((run, indexes.to_vec()));
                 continue;
             }
-            date_if_old(run, store_time);
+            date_if_old(run, store_time, self.view.expired_before_ms);
             let mut indexes = Cow::Borrowed(indexes);
             let mut counters = Counters::new(run.escrow_owner, Some(&self.view));
             // Its keys keep changing, perhaps because it names them after a portion.

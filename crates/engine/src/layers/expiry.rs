@@ -81,11 +81,7 @@ impl Expiry<'_> {
     ) -> Result<(), Stop> {
         let deadline_ms = match deadline {
             Deadline::At { unix_ms } => unix_ms,
-            Deadline::After { ttl_ms } => {
-                let end_ms = self.after_ms(keys, ttl_ms)?;
-                keys.deadlines.note_end(end_ms);
-                end_ms
-            }
+            Deadline::After { ttl_ms } => self.after_ms(keys, ttl_ms)?,
         };
         let stored = match self.has_passed(keys, deadline_ms) {
             Some(true) => self.tombstone(keys, deadline_ms),
@@ -107,6 +103,7 @@ impl Expiry<'_> {
         let has_passed = keys.store_time.has_passed(deadline_ms, self.now_ms, self.lag);
         if has_passed == Some(true) {
             keys.deadlines.note_passed(deadline_ms);
+            keys.deadlines.last_ended_ms = keys.deadlines.last_ended_ms.max(deadline_ms);
         }
         has_passed
     }
@@ -137,7 +134,6 @@ impl Expiry<'_> {
         if self.now_ms > self.after_ms(keys, LEAD_MS_MAX)? {
             return Err(time_unknown(keys, "afterMs counts from now"));
         }
-        keys.deadlines.has_delay = true;
         Ok(self.after_ms(keys, 0)?.max(self.now_ms))
     }
 
@@ -151,6 +147,7 @@ impl Expiry<'_> {
         let present_ms = time.latest.map(|it| it.after_ms(0)).filter(has_waited);
         let lag = present_ms.map_or(self.lag, |it| ClockLag::between(self.now_ms, it));
         let start = time.life_start(self.now_ms, lag);
+        keys.deadlines.counts_from_now |= start.is_some();
         let unknown = || time_unknown(keys, "ttlMs and afterMs count from now");
         Ok(start.ok_or_else(unknown)?.after_ms(life_ms))
     }

@@ -11,7 +11,8 @@ use std::sync::{Mutex, MutexGuard};
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::expiry::{ClockLag, LEAD_MS_MAX, StoreTime};
 use leaseflow_protocol::request::{Code, Problem};
-use leaseflow_protocol::store::{MetaRequest, Reply, Request};
+use leaseflow_protocol::store::{MachineId, MetaRequest, Reply, Request};
+use leaseflow_protocol::version::ClusterVersion;
 
 use super::host::Host;
 use super::reading::{Now, Reading, store_ms};
@@ -19,6 +20,8 @@ use super::witness::{OwnClocks, Witness};
 
 /// A disagreement is logged once it has lasted this long.
 const DOUBT_LOGGED_MS: u64 = 5000;
+/// A reading that is out is waited for so long, before another is asked for.
+const SHARED_READING_MS: u64 = 100;
 const LONE_CLOCK: &str = "only one machine's clock has been heard since the store restarted, so \
                           timers and keys with deadlines wait; start a worker on another machine, \
                           or check this one's clock and restart its worker with --trust-clock";
@@ -28,9 +31,21 @@ pub(super) fn lone_clock() -> Problem {
     Problem::new(Code::Unavailable, LONE_CLOCK)
 }
 
+/// A moment, by how many readings had begun. No clock can tell which came after it.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Mark(u64);
+
 #[derive(Default)]
 struct State {
     reading: Option<Reading>,
+    /// Just after that began, and after the latest did.
+    read: Mark,
+    begun: Mark,
+    /// Until when, by the steady clock, callers wait for a reading that is out.
+    shared_until_ms: Option<u64>,
+    has_waiters: bool,
+    machine: MachineId,
+    version: ClusterVersion,
     /// The last that was known, which the next such must not contradict lightly.
     known: Option<Reading>,
     witness: Witness,
@@ -67,8 +82,9 @@ impl Clock {
     }
 
     /// Hears of this worker's tenure. A new one has no reading.
-    pub(super) fn follow(&self, tenure: Option<Tenure>) {
+    pub(super) fn follow(&self, tenure: Option<Tenure>, version: ClusterVersion) {
         let mut state = self.state();
+        state.version = state.version.max(version);
         if tenure > state.tenure {
             (state.tenure, state.reading) = (tenure, None);
             state.known = None;
@@ -82,13 +98,17 @@ impl Clock {
         state.witness.inherit(&earlier.witness);
     }
 
+    pub(super) fn place_on(&self, machine: MachineId) {
+        self.state().machine = machine;
+    }
+
     pub(super) fn trust(&self) {
         self.state().witness.is_trusted = true;
     }
 
     /// Takes a reading that is not known.
     fn forget_time(&self, mut state: MutexGuard<'_, State>, reading: Reading) -> Reading {
-        state.uptime_ms = state.uptime_ms.max(reading.at(reading.when).uptime_ms);
+        state.uptime_ms = state.uptime_ms.max(reading.itself().uptime_ms);
         state.reached = None;
         let is_news = state.reading.replace(reading).is_none_or(|it| it.is_known);
         self.offset_ms.store(0, Ordering::Relaxed);
@@ -104,9 +124,10 @@ impl Clock {
         std::mem::take(&mut self.state().peak_ms)
     }
 
-    /// How far this worker's clock was last ahead of the lower bound.
-    pub(super) fn lead_ms(&self) -> u64 {
-        self.state().reading.map_or(0, Reading::lead_ms)
+    /// About how long it is until a reading will have reached `unix_ms`.
+    pub(super) fn wait_ms(&self, host: &impl Host, unix_ms: u64) -> u64 {
+        let (reading, now) = (self.state().reading, own_clocks(host));
+        unix_ms.saturating_sub(reading.map_or(now.wall_ms, |it| it.at(now).unix_ms))
     }
 
     /// It counts on by the steady clock, so it is right at once if ours is set back.
@@ -123,40 +144,85 @@ impl Clock {
         time.having_reached(state.reached_ms(now))
     }
 
+    /// An estimate, which may be counted on from a reading. Nothing is done by it.
     pub(super) async fn now(&self, host: &impl Host) -> Result<Now, Problem> {
         let reading = self.state().reading;
         let now = own_clocks(host);
         match reading.filter(|reading| reading.is_fresh(now)) {
             Some(reading) => Ok(reading.at(now)),
-            None => self.read(host).await.map(|reading| reading.at(reading.when)),
+            None => self.read(host).await.map(Reading::itself),
         }
+    }
+
+    pub(super) fn mark(&self) -> Mark {
+        self.state().begun
+    }
+
+    /// The time by a reading that began after `mark`. Callers share one where they can, since each is
+    /// a commit of the meta shard.
+    pub(super) async fn after(&self, host: &impl Host, mark: Mark) -> Result<Now, Problem> {
+        loop {
+            let (read, wait_ms) = {
+                let (mut state, steady_ms) = (self.state(), host.steady_ms());
+                if let Some(reading) = state.reading.filter(|_| state.read > mark) {
+                    return Ok(reading.itself());
+                }
+                let Some(until_ms) = state.shared_until_ms.filter(|it| *it > steady_ms) else {
+                    state.shared_until_ms = Some(steady_ms + SHARED_READING_MS);
+                    break;
+                };
+                state.has_waiters = true;
+                (state.read, until_ms - steady_ms)
+            };
+            let is_over = || self.state().read > read;
+            host.wait(Some(wait_ms), is_over).await;
+        }
+        let reading = self.read(host).await;
+        let has_waiters = {
+            let mut state = self.state();
+            state.shared_until_ms = None;
+            std::mem::take(&mut state.has_waiters)
+        };
+        if has_waiters {
+            host.wake();
+        }
+        reading.map(Reading::itself)
     }
 
     /// Asks the store, and tells it this worker's time.
     pub(super) async fn read(&self, host: &impl Host) -> Result<Reading, Problem> {
         let asked = own_clocks(host);
-        let (tenure, request) = {
-            let State { witness, tenure, uptime_ms, .. } = &*self.state();
+        let (tenure, begun, request) = {
+            let State { witness, tenure, uptime_ms, begun, machine, version, .. } =
+                &mut *self.state();
             let given = tenure.map(|it| (it, witness.time_ms(asked), *uptime_ms));
-            (*tenure, MetaRequest::Testify(given, witness.basis(asked)))
+            begun.0 += 1;
+            let request = if *version >= ClusterVersion::MACHINE_VOTES {
+                MetaRequest::TestifyOn(*machine, given, witness.basis(asked))
+            } else {
+                MetaRequest::Testify(given, witness.basis(asked))
+            };
+            (*tenure, *begun, request)
         };
         let unread = || Problem::new(Code::Unavailable, "the store cannot be reached; try again");
         let reply = host.call_store(Request::Meta(request)).await;
         let (mut state, now) = (self.state(), own_clocks(host));
         let round_trip_ms = now.since_ms(asked);
         // This answer may be from before a standstill that the other has shown.
-        if let Some(later) = state.reading.filter(|it| it.asked_ms() > asked.steady_ms) {
+        if let Some(later) = state.reading.filter(|_| state.read > begun) {
             return Ok(later);
         }
         let clocks = match reply.filter(|_| state.tenure == tenure) {
             Some(Reply::Clocks(clocks)) => clocks,
             Some(Reply::LoneClock { uptime_ms }) => {
+                state.read = begun;
                 return Ok(
                     self.forget_time(state, Reading::unknown(uptime_ms, (now, round_trip_ms)))
                 );
             }
             _ => return Err(unread()),
         };
+        state.read = begun;
         state.uptime_ms = state.uptime_ms.max(clocks.uptime_ms);
         state.witness.hear(store_ms(clocks, round_trip_ms), now);
         let own_ms = state.witness.time_ms(now);

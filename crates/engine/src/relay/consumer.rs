@@ -7,6 +7,7 @@ use leaseflow_protocol::{Key, Value};
 
 use super::clock::lone_clock;
 use super::host::{Host, step, steps};
+use super::reading::Now;
 use super::state::Queues;
 use crate::layers::queues::chunks::{ByChunk, Opened, Removed, is_tried_alone};
 use crate::layers::queues::format::{
@@ -163,7 +164,7 @@ impl Queues {
         events: Vec<(String, u16)>,
         lease_ms: u64,
     ) -> Result<Vec<String>, Problem> {
-        let now = self.clock.now(host).await?;
+        let now = self.clock.after(host, self.clock.mark()).await?;
         // A lease that ends at 0 would look like none.
         let until_ms = (now.uptime_ms + now.lag_ms + lease_ms).max(1);
         let mut by_attempt = BTreeMap::<u16, Vec<MessageId>>::new();
@@ -193,25 +194,29 @@ impl Queues {
         queue: &str,
         ask: Receive,
     ) -> Result<Batch, Problem> {
-        let (max, mut tries) = (ask.max, 1..TAKE_TRIES_MAX);
-        let (Taken { pointers: taken, mut next }, now, now_ms, lease_ms) = loop {
+        let (max, mut tries, called) = (ask.max, 1..TAKE_TRIES_MAX, self.clock.mark());
+        let by_queues_clock = |now: Now| match queue {
+            TIMERS if !now.is_known => Err(lone_clock()),
+            TIMERS => Ok((now.unix_ms, ask.lease_ms)),
+            _ => Ok((now.uptime_ms, ask.lease_ms + now.lag_ms)),
+        };
+        let (Taken { pointers: taken, mut next }, now_ms) = loop {
             let (now, outage) = (self.clock.now(host).await?, self.outage());
-            let (now_ms, lease_ms) = match queue {
-                TIMERS if !now.is_known => return Err(lone_clock()),
-                TIMERS => (now.unix_ms, ask.lease_ms),
-                _ => (now.uptime_ms, ask.lease_ms + now.lag_ms),
-            };
+            let (now_ms, _) = by_queues_clock(now)?;
             let take =
                 QueueStep::Take { queue: queue.into(), max, now_ms, lost: outage.lost().to_vec() };
             match step(host, take, now.unix_ms).await {
                 Err(Problem { code: Code::Timeout, .. })
                     if !outage.covers(&index_key(queue)) && tries.next().is_some() => {}
-                taken => break (taken?, now, now_ms, lease_ms),
+                taken => break (taken?, now_ms),
             }
         };
         if taken.is_empty() {
             return Ok((Vec::new(), now_ms, next));
         }
+        // An estimate has said where to look. What is due, and when its lease ends, takes a reading.
+        let now = self.clock.after(host, called).await?;
+        let (now_ms, lease_ms) = by_queues_clock(now)?;
         let open =
             QueueStep::Open { queue: queue.into(), chunks: taken.clone(), max, now_ms, lease_ms };
         let Opened { messages, pointers: left } = step(host, open, now.unix_ms).await?;

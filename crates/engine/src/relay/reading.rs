@@ -1,9 +1,9 @@
 //! The bounds on the time that follow from one answer of the store's, and the one before.
 //!
 //! One machine may have a worker and all of the store's clock. So the bounds take in the store's
-//! clock and the median worker's, and if those disagree the time between them is unknown. A store of
-//! several nodes outvotes a wrong clock by itself, and it takes most of the workers to doubt it,
-//! unless it has leapt.
+//! clock and the median worker's, and if those disagree the time between them is unknown. A store whose
+//! nodes are on several machines outvotes a wrong clock by itself, and it takes most of the workers to
+//! doubt it, unless it has leapt.
 
 use std::ops::RangeInclusive;
 
@@ -54,7 +54,7 @@ struct HeldBack {
 
 #[derive(Clone, Copy)]
 pub(super) struct Now {
-    /// This worker's clock, less whatever it is ahead of the lower bound. Timers are due by it.
+    /// The lower bound, or this worker's clock if that agrees with it. Timers are due by it.
     pub unix_ms: u64,
     /// Otherwise no timer is due.
     pub is_known: bool,
@@ -95,7 +95,7 @@ impl Reading {
         last: Option<Self>,
     ) -> Self {
         let [lower_ms, upper_ms] = clocks.workers_ms.unwrap_or([own_ms; 2]);
-        let (reached_ms, claimed_ms) = if clocks.nodes_ms.is_some() && !clocks.is_disputed {
+        let (reached_ms, claimed_ms) = if clocks.are_nodes_apart && !clocks.is_disputed {
             (upper_ms, lower_ms.saturating_sub(MISCOUNT_MS_MAX))
         } else {
             (lower_ms, upper_ms)
@@ -153,10 +153,6 @@ impl Reading {
         }
     }
 
-    pub(super) fn asked_ms(self) -> u64 {
-        self.when.steady_ms - self.round_trip_ms
-    }
-
     /// Whether the next would be no better.
     pub(super) fn is_settled(self) -> bool {
         self.doubted_ms.is_none_or(|doubted_ms| doubted_ms >= SETTLING_MS)
@@ -168,13 +164,15 @@ impl Reading {
         self.doubted_ms.is_none() && error_ms <= CLOCK_TOLERANCE_MS
     }
 
-    pub(super) fn lead_ms(self) -> u64 {
-        let lead_ms = self.when.wall_ms.saturating_sub(self.earliest_ms + CLOCK_TOLERANCE_MS);
-        if self.is_known { lead_ms } else { 0 }
+    /// As it was read.
+    pub(super) fn itself(self) -> Now {
+        self.at(self.when)
     }
 
+    /// Counted on by this machine's clock, which is only good for planning.
     pub(super) fn at(self, now: OwnClocks) -> Now {
-        let unix_ms = now.wall_ms.saturating_sub(self.lead_ms());
+        let earliest = StoreTime::at(self.earliest_ms + now.since_ms(self.when)).earliest;
+        let unix_ms = if self.is_known { earliest.passed_ms(now.wall_ms) } else { now.wall_ms };
         let uptime_ms = self.uptime_ms + now.since_ms(self.when);
         // One that took longer serves only the call that waited for it.
         let lag_ms = self.round_trip_ms.min(CLOCK_READING_MS);
@@ -193,7 +191,7 @@ impl Reading {
         if !self.is_known {
             StoreTime::default()
         } else if elapsed_ms < EXPIRY_READING_MS && !now.have_parted(self.when) {
-            StoreTime::between(self.earliest_ms + elapsed_ms, latest_ms)
+            StoreTime::between(self.earliest_ms, self.latest_ms).counted_on(elapsed_ms)
         } else {
             StoreTime::between(self.earliest_ms, latest_ms.max(now.wall_ms))
         }
@@ -204,11 +202,13 @@ impl Reading {
         self.store_time(self.when).earliest.passed_ms(self.when.wall_ms)
     }
 
-    /// A later one that will prove to have passed too, unless some workers are heard to deny it.
+    /// The last that may have, if the clocks disagree.
+    pub(super) fn doubtful_ms(self) -> Option<u64> {
+        self.doubted_ms.map(|_| if self.is_known { self.latest_ms } else { DEADLINE_MS_MAX })
+    }
+
+    /// One that will prove to have passed too, unless some workers are heard to deny it.
     pub(super) fn pending_ms(self) -> Option<u64> {
-        if !self.is_known {
-            return Some(DEADLINE_MS_MAX);
-        }
         let is_recent =
             |it: &HeldBack| self.uptime_ms < it.since_ms + Clocks::TESTIMONY_LIFETIME_MS;
         self.held_back.filter(is_recent).map(|it| it.from_ms)

@@ -38,7 +38,8 @@ pub(super) struct State {
     outage: Option<Arc<Outage>>,
     /// The outbox that the next round starts from.
     pub turn: u32,
-    /// When to look for timers that are due. While there are any, some worker has such a time.
+    /// When to look for timers that are due, by the steady clock. While there are any, some worker
+    /// has such a time.
     pub timers_due_ms: Option<u64>,
     pub batch_size: BatchSize,
     /// Timers that have run out of time, and wait for a longer try. The oldest is first.
@@ -112,7 +113,7 @@ impl Queues {
                 (state.written, state.postponed, state.spares) = Default::default();
             }
             (state.tenure, state.view) = (engine.tenure(), Arc::clone(engine.view()));
-            self.clock.follow(state.tenure);
+            self.clock.follow(state.tenure, state.view.version);
             has_news = true;
         }
         if state.outage.as_ref().map(Arc::as_ptr) != engine.outage().map(Arc::as_ptr) {

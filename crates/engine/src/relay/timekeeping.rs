@@ -1,8 +1,28 @@
-//! What the rest of a worker may ask about [the time](super::clock).
+//! What the rest of a worker may ask about [the time](super::clock), and the rule for acting on it.
+//!
+//! **Nothing is done by a time that is not known.** A machine's clocks may leap or stand still at any
+//! moment, and nothing on it can tell. So a time that is counted on from a reading only says when to
+//! look, and whatever is done goes by a reading itself:
+//!
+//! 1. Something *ends* only when a reading's own lower bound has passed its time. So a key expires, a
+//!    timer runs, an event comes again and an id is forgotten.
+//! 2. Something *begins*, or is found to last, only by the upper bound of a reading that began after
+//!    its request came. That is a key's life, a timer's delay and an event's lease.
+//! 3. Whatever turns on a time between the bounds is `unavailable`.
+//! 4. The bounds give each machine one vote, whatever runs on it.
+//!
+//! | Who | Keeps it with |
+//! |---|---|
+//! | A run | `needs_time` in `execute/dating.rs` |
+//! | Timers, and events' leases | [`Clock::after`](super::clock::Clock::after) |
+//! | Listings, exports and a new id window | [`Queues::expired`] |
+//! | The bounds | `reading.rs`, and the membership service's `clocks.rs` |
 
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::expiry::{ClockLag, StoreTime};
-use leaseflow_protocol::request::Problem;
+use leaseflow_protocol::request::{Code, Problem};
+use leaseflow_protocol::store::MachineId;
+use leaseflow_protocol::version::ClusterVersion;
 
 use super::clock::lone_clock;
 use super::host::{Host, sleep};
@@ -19,13 +39,30 @@ const SECOND_CLOCK_WAIT_MS: u64 = 3000;
 pub struct Expired {
     /// The last that surely had.
     pub through_ms: u64,
-    /// The last that may [prove](Queues::settle) to have, as after an outage.
-    pub pending_ms: Option<u64>,
+    /// The last that may have, if the clocks disagreed. A key between the two is neither shown nor
+    /// left out.
+    pub doubtful_ms: Option<u64>,
+    /// Waiting may [narrow](Queues::settle) that doubt, as after an outage.
+    pub is_pending: bool,
     /// That moment, by the steady clock.
     pub steady_ms: u64,
 }
 
+impl Expired {
+    /// Why nothing can be done that turns on a doubtful time.
+    pub fn in_doubt() -> Problem {
+        let message = "this turns on the time, but the cluster's clocks disagree; try again, and \
+                       check the clocks if this lasts";
+        Problem::new(Code::Unavailable, message)
+    }
+}
+
 impl Queues {
+    /// Says whose clocks this worker reads. Call it before the first tenure.
+    pub fn place_on(&self, machine: MachineId) {
+        self.clock.place_on(machine);
+    }
+
     /// Has this worker's clock believed, though no other machine's is heard.
     pub fn trust_clock(&self) {
         self.clock.trust();
@@ -42,24 +79,29 @@ impl Queues {
     }
 
     /// Tries to read the time for a tenure, so that it need refuse nothing when it begins to serve.
-    pub async fn prepare_tenure(&self, host: &impl Host, tenure: Tenure) {
-        self.clock.follow(Some(tenure));
+    pub async fn prepare_tenure(&self, host: &impl Host, tenure: Tenure, version: ClusterVersion) {
+        self.clock.follow(Some(tenure), version);
         drop(self.clock.now(host).await);
     }
 
-    /// Waits until no worker that has left has a say, and gives the last deadline that had passed.
-    /// It fails if the time rests on one machine's clock.
-    pub async fn settle(&self, host: &impl Host, expired: Expired) -> Result<u64, Problem> {
-        let Some(pending_ms) = expired.pending_ms else { return Ok(expired.through_ms) };
+    /// Waits until no worker that has left has a say, and then tells more of the same moment. It fails
+    /// if the time rests on one machine's clock.
+    pub async fn settle(&self, host: &impl Host, expired: Expired) -> Result<Expired, Problem> {
+        let Some(doubtful_ms) = expired.doubtful_ms.filter(|_| expired.is_pending) else {
+            return Ok(expired);
+        };
         let waited_ms = |it: Reading| it.when.steady_ms - expired.steady_ms;
         let is_final = |it: Reading| match it.is_known {
             true => it.is_settled() && it.pending_ms().is_none(),
             false => waited_ms(it) >= SECOND_CLOCK_WAIT_MS,
         };
         let reading = self.read_until(host, is_final).await;
-        let passed_ms = reading.passed_ms().saturating_sub(waited_ms(reading));
-        let through_ms = passed_ms.clamp(expired.through_ms, pending_ms);
-        reading.is_known.then_some(through_ms).ok_or_else(lone_clock)
+        let then =
+            |it: u64| it.saturating_sub(waited_ms(reading)).clamp(expired.through_ms, doubtful_ms);
+        let (through_ms, doubtful_ms) =
+            (then(reading.passed_ms()), reading.doubtful_ms().map(then));
+        let settled = Expired { through_ms, doubtful_ms, is_pending: false, ..expired };
+        reading.is_known.then_some(settled).ok_or_else(lone_clock)
     }
 
     /// Which deadlines have passed. It is by a reading that is made after this call, and so waits for
@@ -67,7 +109,12 @@ impl Queues {
     pub async fn expired(&self, host: &impl Host) -> Expired {
         let reading = self.read_until(host, Reading::is_settled).await;
         let (through_ms, pending_ms) = (reading.passed_ms(), reading.pending_ms());
-        Expired { through_ms, pending_ms, steady_ms: reading.when.steady_ms }
+        Expired {
+            through_ms,
+            doubtful_ms: reading.doubtful_ms().max(pending_ms).filter(|it| *it > through_ms),
+            is_pending: pending_ms.is_some() || !reading.is_known,
+            steady_ms: reading.when.steady_ms,
+        }
     }
 
     /// Returns once a reading that began after this call has come, as a [`crate::TimeRequest`] asks.

@@ -41,9 +41,8 @@ const REMOVED_OUTCOME_BYTES_MAX: usize = 2 << 20;
 impl Queues {
     /// Makes sure that this worker looks at the timers' index by about `due_ms`.
     pub(super) fn look_for_timers(&self, host: &impl Host, due_ms: u64) {
-        let (own_ms, mut state) = (host.unix_ms(), self.state());
-        let due_ms = due_ms.saturating_add(self.clock.lead_ms());
-        let due_ms = due_ms.clamp(own_ms, own_ms + PAUSE_MS_MAX);
+        let due_ms = host.steady_ms() + self.clock.wait_ms(host, due_ms).min(PAUSE_MS_MAX);
+        let mut state = self.state();
         if state.timers_due_ms.is_none_or(|planned_ms| due_ms < planned_ms) {
             state.timers_due_ms = Some(due_ms);
             drop(state);
@@ -54,10 +53,9 @@ impl Queues {
     /// Runs timers as they come due, for ever. With several of these, a slow batch delays no other.
     pub async fn run_timers(&self, host: &impl Host) {
         loop {
-            let (own_ms, planned_ms) = (host.unix_ms(), self.state().timers_due_ms);
-            // A longer wait means that the clock has jumped back.
-            let wait_ms = planned_ms.map(|planned_ms| planned_ms.saturating_sub(own_ms));
-            if wait_ms.is_none_or(|wait_ms| (1..=PAUSE_MS_MAX).contains(&wait_ms)) {
+            let planned_ms = self.state().timers_due_ms;
+            let wait_ms = planned_ms.map(|planned_ms| planned_ms.saturating_sub(host.steady_ms()));
+            if wait_ms != Some(0) {
                 host.wait(wait_ms, || self.state().timers_due_ms != planned_ms).await;
                 continue;
             }

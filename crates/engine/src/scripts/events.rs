@@ -60,6 +60,43 @@ fn a_lease_lasts_its_time_whichever_clock_is_wrong() {
 }
 
 #[test]
+fn a_standstill_of_a_workers_clocks_shortens_no_lease_that_it_gives_or_changes() {
+    for is_changed in [false, true] {
+        let world = RefCell::new(World::new());
+        let [a, b, _] = workers(&world);
+        let stand_still = || {
+            finish(a.queues.read_time(&a));
+            a.pass(1500);
+            a.shift_clocks(-1500);
+        };
+        b.emit(&["1"]);
+        a.observe();
+        stand_still();
+        let [event] = &a.receive(1)[..] else { panic!("there is one") };
+        if is_changed {
+            stand_still();
+            let events = vec![(event.id.clone(), event.attempt)];
+            assert_eq!(finish(a.queues.set_leases(&a, "topic", events, LEASE_MS)), Ok(Vec::new()));
+        }
+        b.pass(LEASE_MS - 500);
+        assert_eq!(b.receive(1), []);
+    }
+}
+
+#[test]
+fn nor_does_a_short_leap_of_both_end_another_consumers_lease() {
+    let world = RefCell::new(World::new());
+    let [a, b, _] = workers(&world);
+    b.emit(&["1"]);
+    assert_eq!(b.receive(1).len(), 1);
+    b.pass(LEASE_MS - 500);
+    a.observe();
+    assert_eq!(a.receive(1), []);
+    a.shift_clocks(800);
+    assert_eq!(a.receive(1), []);
+}
+
+#[test]
 fn a_lease_counts_from_its_delivery_however_long_that_took() {
     for step_key_ms in [300, 900] {
         let world = RefCell::new(World::new());

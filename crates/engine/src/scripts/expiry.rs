@@ -225,7 +225,8 @@ fn exports_wait_out_the_word_of_a_worker_that_is_heard_no_more() {
         worker.observe();
         let (expired, asked_ms) = (finish(worker.queues.expired(&worker)), worker.unix_ms());
         assert!(expired.through_ms < asked_ms - 9000);
-        assert_eq!(finish(worker.queues.settle(&worker, expired)), Ok(asked_ms));
+        let settled = finish(worker.queues.settle(&worker, expired)).unwrap();
+        assert_eq!((settled.through_ms, settled.doubtful_ms), (asked_ms, None));
     }
 }
 
@@ -256,6 +257,15 @@ fn a_key_behind_the_horizon_lasts_until_its_deadline_and_then_gives_its_room_bac
     };
     assert!(is_kept_after(TTL_MS / 2));
     assert!(!is_kept_after(TTL_MS / 2));
+}
+
+#[test]
+fn a_run_that_waited_has_a_tx_now_that_says_so_though_the_horizon_leaves_no_tombstone() {
+    let mut world = with_its_horizon_ahead();
+    assert_eq!(world.at(A, "lend", 0), Ok(Some(TTL_MS)));
+    world.store_time = StoreTime::at(TTL_MS);
+    assert_eq!(read_at(&mut world, A, TTL_MS), [0, TTL_MS]);
+    assert_eq!(read_at(&mut world, B, TTL_MS - 700), [0, TTL_MS]);
 }
 
 #[test]

@@ -22,6 +22,8 @@ pub(super) struct Worker<'a> {
     index: usize,
     pub queues: Queues,
     pub clock_error_ms: Cell<i64>,
+    /// How far its steady clock has leapt, or fallen behind in a standstill.
+    pub steady_error_ms: Cell<i64>,
     /// How long a batch of timers takes to find its keys, each time that it is tried.
     pub timers_need_ms: Cell<u32>,
     /// Its timers get the lag that a worker's intake gives them, and run when the time is known.
@@ -44,6 +46,7 @@ pub(super) fn workers(world: &RefCell<World>) -> [Worker<'_>; 3] {
         index,
         queues: Queues::new(world.borrow().layout().clone()),
         clock_error_ms: Cell::new(0),
+        steady_error_ms: Cell::new(0),
         timers_need_ms: Cell::new(0),
         dates_timers: Cell::new(false),
         reply_delay_ms: Cell::new(0),
@@ -91,6 +94,12 @@ impl Worker<'_> {
         self.queues.observe(self.world.borrow_mut().engine(self.index));
     }
 
+    /// Moves both of its clocks, so that it cannot tell.
+    pub(super) fn shift_clocks(&self, by_ms: i64) {
+        self.clock_error_ms.update(|it| it + by_ms);
+        self.steady_error_ms.update(|it| it + by_ms);
+    }
+
     pub(super) fn pass(&self, duration_ms: u64) {
         self.world.borrow_mut().wait(duration_ms);
     }
@@ -102,7 +111,7 @@ impl Host for Worker<'_> {
     }
 
     fn steady_ms(&self) -> u64 {
-        self.world.borrow().now_ms
+        self.world.borrow().now_ms.saturating_add_signed(self.steady_error_ms.get())
     }
 
     async fn perform(&self, commands: Vec<Command>, unix_ms: u64, timeout_ms: u32) -> Vec<Answer> {

@@ -58,6 +58,35 @@ fn nor_does_such_a_tenure_show_a_key_that_expired_in_the_standstill() {
 }
 
 #[test]
+fn nor_does_a_standstill_of_any_length_shorten_a_long_life_or_show_its_key_late() {
+    let (mut world, deadline_ms) = (World::believing(START_MS), START_MS + PAUSE_MS + TTL_MS);
+    let ticket = world.take(A, "lend", START_MS);
+    world.read_time(START_MS + PAUSE_MS);
+    assert_eq!(world.result(ticket), [deadline_ms]);
+    let ticket = world.take(A, "read_and_tell_time", START_MS + PAUSE_MS);
+    world.read_time(deadline_ms);
+    assert_eq!(world.result(ticket), [0, deadline_ms]);
+}
+
+/// The leap comes after the reading that the run first waits for.
+#[test]
+fn a_key_ends_only_by_a_reading_that_has_itself_passed_its_deadline() {
+    for (true_ms, count) in [(START_MS, 1), (START_MS + HOLD_MS, 0)] {
+        let mut world = World::believing(START_MS);
+        world.take(A, "hold", START_MS);
+        world.read_time(START_MS);
+        world.store_time = StoreTime::at(START_MS).counted_on(HOLD_MS);
+        let ticket = world.take(A, "read", START_MS + HOLD_MS);
+        let (request, now_ms) = (world.engine(A).poll_time_request().unwrap(), world.now_ms);
+        world.engine(A).handle_time_read(now_ms, request);
+        world.wait(100);
+        assert_eq!(world.answer(ticket), None);
+        world.read_time(true_ms);
+        assert_eq!(world.result(ticket), [count]);
+    }
+}
+
+#[test]
 fn a_reading_that_began_before_a_request_came_does_not_serve_it() {
     let mut world = World::believing(START_MS);
     let first = world.take(A, "hold", START_MS);
@@ -84,13 +113,23 @@ fn a_request_that_such_a_tenure_forwards_is_dated_anew() {
 }
 
 #[test]
-fn only_runs_with_near_deadlines_wait_for_the_time_and_they_keep_no_key() {
+fn a_request_that_such_a_tenure_forwards_shows_no_key_late() {
+    let (mut world, deadline_ms) = (World::believing(START_MS), START_MS + HOLD_MS);
+    (0..20).for_each(|_| drop(world.run(A, "add", &["x"])));
+    world.take(A, "hold", START_MS);
+    world.read_time(START_MS);
+    let ticket = world.take(B, "read_and_tell_time", deadline_ms - 1000);
+    world.read_time(deadline_ms + 500);
+    assert_eq!(world.result(ticket), [0, deadline_ms + 500]);
+}
+
+#[test]
+fn only_runs_with_deadlines_wait_for_the_time_and_they_keep_no_key() {
     let mut world = World::believing(START_MS);
     let waiting = world.take(A, "hold", START_MS);
     let plain = world.take(B, "add", START_MS);
-    let lasting = world.take(A, "lend", START_MS);
     world.wait(100);
-    assert_eq!([world.result(plain), world.result(lasting)], [[1], [START_MS + TTL_MS]]);
+    assert_eq!(world.result(plain), [1]);
     world.wait(10_000);
     assert!(matches!(world.answer(waiting), Some(Answer::Refused(it)) if it.code == Code::Timeout));
 }

@@ -413,3 +413,35 @@ fn a_timer_that_runs_after_a_pause_meets_deadlines_at_its_own_time() {
         }
     }
 }
+
+#[test]
+fn a_short_leap_of_both_of_a_workers_clocks_runs_no_timer_early() {
+    let world = RefCell::new(World::new());
+    let [a, ..] = workers(&world);
+    a.schedule(a.unix_ms() + 700, "");
+    a.run_due_timers();
+    a.shift_clocks(800);
+    a.run_due_timers();
+    assert_eq!(a.count(), 0);
+    a.pass(1000);
+    a.run_due_timers();
+    assert_eq!(a.count(), 1);
+}
+
+#[test]
+fn a_timer_does_not_wait_for_the_clock_of_a_slow_worker_that_is_outvoted() {
+    let world = RefCell::new(World::new());
+    let [slow, b, c] = workers(&world);
+    slow.pass(60_000);
+    slow.clock_error_ms.set(-50_000);
+    slow.schedule(b.unix_ms() + 1000, "");
+    for (wait_ms, count) in [(0, 0), (1000, 1)] {
+        slow.pass(wait_ms);
+        for right in [&b, &c] {
+            right.observe();
+            finish(right.queues.read_time(right));
+        }
+        slow.run_due_timers();
+        assert_eq!(slow.count(), count);
+    }
+}

@@ -97,12 +97,12 @@ pub(crate) struct Deadlines {
     pub first_alive_ms: Option<u64>,
     /// The latest deadline for which it has found a key gone, or has not stored one.
     pub last_passed_ms: u64,
-    /// It has asked what a timer's delay counts from.
-    pub has_delay: bool,
+    /// The latest that it has itself judged to have passed, and not learnt of from a tombstone.
+    pub last_ended_ms: u64,
+    /// It has counted a life or a delay from the present.
+    pub counts_from_now: bool,
     /// It has set a deadline or a timer, which it may have counted from `tx.now`.
     pub sets_a_time: bool,
-    /// The earliest end of the lives and delays that it has counted from the present.
-    first_end_ms: Option<u64>,
 }
 
 impl Deadlines {
@@ -110,13 +110,9 @@ impl Deadlines {
         self.last_passed_ms = self.last_passed_ms.max(deadline_ms);
     }
 
-    pub(crate) fn note_end(&mut self, end_ms: u64) {
-        self.first_end_ms = Some(self.first_end_ms.map_or(end_ms, |it| it.min(end_ms)));
-    }
-
-    /// The earliest that would be wrong, if the run's date were too early.
-    pub(crate) fn first_ms(&self) -> Option<u64> {
-        self.first_alive_ms.into_iter().chain(self.first_end_ms).min()
+    /// Whether it would be wrong, if its date were too early.
+    pub(crate) fn needs_upper_bound(&self) -> bool {
+        self.first_alive_ms.is_some() || self.counts_from_now
     }
 }
 

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::expiry::{CLOCK_TOLERANCE_MS, LEAD_MS_MAX};
-use leaseflow_protocol::store::{Basis, Clocks, Reply};
+use leaseflow_protocol::store::{Basis, Clocks, MachineId, Reply};
 use leaseflow_protocol::version::ClusterVersion;
 use serde::{Deserialize, Serialize};
 
-use super::hosts::{Hearing, host_of};
-use super::{CLOCK_STEP_MS_MAX, Membership};
+use super::hosts::{Source, host_of};
+use super::{CLOCK_STEP_MS_MAX, MemberState, Membership};
 
 /// One that has denied a leap of the store's clock is waited for so long.
 const DENIAL_LIFETIME_MS: u64 = 600_000;
@@ -30,6 +30,12 @@ pub(super) struct Testimony {
     clock_ms: u64,
     /// How many times in a row it has disagreed with the store's clock, since that leapt away.
     denials: u8,
+    /// How many times in a row a time that was borne out has been ahead of the store's clock. That is
+    /// all that shows of a standstill of the store's machine.
+    #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
+    leads: u8,
+    #[serde(default, skip_serializing_if = "leaseflow_protocol::is_default")]
+    machine: MachineId,
 }
 
 impl Testimony {
@@ -40,8 +46,18 @@ impl Testimony {
 
     /// Whether it still denies the store's clock, which may have been put right.
     fn denies(&self, wall_ms: u64, clock_ms: u64) -> bool {
+        self.denials > 0 && self.dissents(wall_ms, clock_ms) > 0
+    }
+
+    /// How many times in a row it has denied or led the store's clock, unless that has come round.
+    fn dissents(&self, wall_ms: u64, clock_ms: u64) -> u8 {
         let [own_ms, store_ms] = self.counted_on(clock_ms);
-        self.denials > 0 && wall_ms.abs_diff(store_ms) < wall_ms.abs_diff(own_ms)
+        let stands = wall_ms.abs_diff(store_ms) < wall_ms.abs_diff(own_ms);
+        if stands { self.denials.max(self.leads) } else { 0 }
+    }
+
+    fn source(&self) -> Source<'_> {
+        Source { host: host_of(&self.peer_address), machine: self.machine }
     }
 
     /// Whether the store's clock has since leapt back, or ahead by more than `lead_ms`.
@@ -94,8 +110,13 @@ impl Membership {
         self.clock_ms + self.lease_clock.lead_ms
     }
 
-    pub(crate) fn testify(&mut self, given: Option<(Tenure, u64, u64)>, basis: Basis) -> Reply {
-        let clocks = self.exchange_clocks(given, basis);
+    pub(crate) fn testify(
+        &mut self,
+        machine: MachineId,
+        given: Option<(Tenure, u64, u64)>,
+        basis: Basis,
+    ) -> Reply {
+        let clocks = self.exchange_clocks(machine, given, basis);
         match basis {
             Basis::OwnClock if self.hosts.is_lone() => {
                 Reply::LoneClock { uptime_ms: clocks.uptime_ms }
@@ -106,29 +127,42 @@ impl Membership {
 
     pub(crate) fn exchange_clocks(
         &mut self,
+        machine: MachineId,
         given: Option<(Tenure, u64, u64)>,
         basis: Basis,
     ) -> Clocks {
         let (wall_ms, clock_ms) = (self.last_wall_ms, self.clock_ms);
+        let is_by_machine = self.version >= ClusterVersion::MACHINE_VOTES;
+        let machine = if is_by_machine { machine } else { MachineId::default() };
+        let is_live = |members: &BTreeMap<Tenure, MemberState>, it: &Testimony| {
+            members.get(&it.tenure).is_some_and(MemberState::is_live)
+        };
+        if is_by_machine {
+            // Any other word is not in both bounds, so it checks no clock.
+            let counts = |it: &&Testimony| {
+                is_live(&self.members, it) && clock_ms - it.clock_ms < Clocks::TESTIMONY_LIFETIME_MS
+            };
+            self.hosts.keep_heard(self.testimonies.iter().filter(counts).map(Testimony::source));
+        }
         if let Some((tenure, unix_ms, uptime_ms)) = given {
             self.lease_clock.lead_ms += uptime_ms.saturating_sub(self.lease_clock_ms());
-            self.hear_host(tenure, unix_ms, basis);
-            self.hear_testimony(tenure, unix_ms);
+            self.hear_host((tenure, machine), unix_ms, basis);
+            self.hear_testimony((tenure, machine), unix_ms, basis);
         }
         let denies = |it: &Testimony| it.denies(wall_ms, clock_ms);
         self.testimonies.retain(|it| {
-            let is_firm = denies(it) && it.denials >= FIRM_DENIALS_MIN;
+            let is_firm = it.dissents(wall_ms, clock_ms) >= FIRM_DENIALS_MIN;
             let lifetime_ms =
                 if is_firm { DENIAL_LIFETIME_MS } else { Clocks::TESTIMONY_LIFETIME_MS };
             clock_ms - it.clock_ms < lifetime_ms
         });
         let is_current = |it: &&Testimony| {
-            denies(it)
+            it.dissents(wall_ms, clock_ms) > 0
                 || wall_ms < it.store_ms
-                || self.members.get(&it.tenure).is_some_and(|state| state.is_live())
+                || is_live(&self.members, it)
         };
         // The others may have missed an outage, so they can only hold the lower bound back.
-        let is_heard = |it: &&Testimony| !self.hosts.is_unheard(host_of(&it.peer_address));
+        let is_heard = |it: &&Testimony| !self.hosts.is_unheard(it.source());
         let current = self.medians(self.testimonies.iter().filter(is_current).filter(is_heard));
         let both = current.zip(self.medians(self.testimonies.iter()));
         // An election looks like a short leap, and gives no say to a clock that was further off.
@@ -141,6 +175,7 @@ impl Membership {
             uptime_ms: self.lease_clock_ms(),
             workers_ms: both.map(|([lower_ms, upper_ms], all)| [lower_ms.min(all[0]), upper_ms]),
             nodes_ms: None,
+            are_nodes_apart: false,
             is_disputed: self.hosts.is_in_doubt() || self.testimonies.iter().any(disputes),
         }
     }
@@ -150,12 +185,20 @@ impl Membership {
         self.medians(self.testimonies.iter()).map(|[lower_ms, _]| lower_ms)
     }
 
-    /// The lower and the upper one. A host counts once, however many workers it has.
+    /// A time that has surely come, by the store's clock and the workers'. It is 0 if that is unknown.
+    pub(super) fn passed_ms(&self) -> u64 {
+        let reached_ms = self.workers_ms().map(|it| it.saturating_add(CLOCK_TOLERANCE_MS));
+        if self.hosts.is_lone() { 0 } else { self.last_wall_ms.min(reached_ms.unwrap_or(u64::MAX)) }
+    }
+
+    /// The lower and the upper one. A machine counts once, however many workers and addresses it has.
     fn medians<'a>(&self, of: impl Iterator<Item = &'a Testimony>) -> Option<[u64; 2]> {
-        let is_by_host = self.version >= ClusterVersion::SECOND_CLOCKS;
+        let machines = || self.testimonies.iter().map(|it| it.machine);
+        let is_by_host =
+            self.version >= ClusterVersion::SECOND_CLOCKS && machines().min() == machines().max();
         let mut by_host = BTreeMap::<_, Vec<_>>::new();
         for testimony in of {
-            let host = is_by_host.then(|| host_of(&testimony.peer_address));
+            let host = (testimony.machine, is_by_host.then(|| host_of(&testimony.peer_address)));
             by_host.entry(host).or_default().push(testimony.counted_on(self.clock_ms)[0]);
         }
         let of_hosts = by_host.into_values().filter_map(medians);
@@ -164,24 +207,26 @@ impl Membership {
     }
 
     /// Call it before the tenure's last testimony is replaced.
-    fn hear_host(&mut self, tenure: Tenure, unix_ms: u64, basis: Basis) {
+    fn hear_host(&mut self, (tenure, machine): (Tenure, MachineId), unix_ms: u64, basis: Basis) {
         let Some(state) = self.members.get(&tenure).filter(|it| it.is_live()) else { return };
         if self.version < ClusterVersion::SECOND_CLOCKS {
             return;
         }
-        let (host, clock_ms) = (host_of(&state.member.profile.peer_address), self.clock_ms);
+        let source = Source { host: host_of(&state.member.profile.peer_address), machine };
         let heard_since = self.testimonies.iter().skip_while(|it| it.tenure != tenure);
-        if let Some(other) = heard_since.map(|it| host_of(&it.peer_address)).find(|it| *it != host)
-        {
-            self.hosts.pair([host, other], clock_ms);
-        }
+        self.hosts.pair(source, heard_since.map(Testimony::source), self.clock_ms);
         let awaited = self.hosts.awaited().to_vec();
         let agrees_with_store = unix_ms.abs_diff(self.last_wall_ms) <= CLOCK_TOLERANCE_MS;
-        self.hosts.hear(host, Hearing { clock_ms, agrees_with_store }, basis);
+        self.hosts.hear(source, self.clock_ms, agrees_with_store, basis);
         self.revision += u64::from(self.hosts.awaited() != awaited);
     }
 
-    fn hear_testimony(&mut self, tenure: Tenure, unix_ms: u64) {
+    fn hear_testimony(
+        &mut self,
+        (tenure, machine): (Tenure, MachineId),
+        unix_ms: u64,
+        basis: Basis,
+    ) {
         let Some(state) = self.members.get(&tenure).filter(|it| it.is_live()) else { return };
         let (store_ms, clock_ms) = (self.last_wall_ms, self.clock_ms);
         let peer_address = state.member.profile.peer_address.clone();
@@ -192,10 +237,24 @@ impl Membership {
             last.denials > 0
                 || store_ms.abs_diff(store_then_ms).saturating_sub(own_leap_ms) > CLOCK_TOLERANCE_MS
         };
+        let is_leading = self.version >= ClusterVersion::MACHINE_VOTES
+            && basis == Basis::Corroborated
+            && unix_ms.saturating_sub(store_ms) > CLOCK_TOLERANCE_MS;
+        let led = last.as_ref().map_or(0, |last| last.leads);
+        let leads = if is_leading { led.saturating_add(1) } else { 0 };
         let denials = (last.filter(has_store_moved))
             .filter(|_| unix_ms.abs_diff(store_ms) > CLOCK_TOLERANCE_MS)
             .map_or(0, |last| last.denials.saturating_add(1));
-        let testimony = Testimony { tenure, peer_address, unix_ms, store_ms, clock_ms, denials };
+        let testimony = Testimony {
+            tenure,
+            peer_address,
+            unix_ms,
+            store_ms,
+            clock_ms,
+            denials,
+            leads,
+            machine,
+        };
         self.testimonies.push(testimony);
     }
 }

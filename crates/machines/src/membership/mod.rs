@@ -193,7 +193,16 @@ impl Membership {
         let has_seen = |revision| behind(&self.members, revision).next().is_none();
         let (_, is_open) = self.snapshots.latest();
         let horizon_ms_max = self.horizon_ms_max();
-        self.horizon.advance((wall_ms, self.clock_ms), has_seen, is_open, &mut self.revision);
+        let heeds_workers =
+            self.version >= ClusterVersion::MACHINE_VOTES && self.horizon.is_due(self.clock_ms);
+        let passed_ms = if heeds_workers { self.passed_ms() } else { wall_ms };
+        self.horizon.advance(
+            (wall_ms, self.clock_ms),
+            passed_ms,
+            has_seen,
+            is_open,
+            &mut self.revision,
+        );
         self.horizon.window.horizon_ms = self.horizon.window.horizon_ms.min(horizon_ms_max);
         self.advance_archive();
     }

@@ -17,6 +17,26 @@ pub struct Clocks {
     pub nodes_ms: Option<[u64; 2]>,
     /// The store's clock has leapt, and some worker has not gone along. So its nodes may share one.
     pub is_disputed: bool,
+    /// No one machine has most of the nodes that the client hears. The client fills this in too.
+    #[serde(skip)]
+    pub are_nodes_apart: bool,
+}
+
+/// Stands for a kernel's boot id. All containers on a machine have the same, as they have one clock.
+/// A reboot changes it. The default is that of a process which has not said.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct MachineId(pub u64);
+
+impl MachineId {
+    /// That of the kernel whose boot id is this text.
+    pub fn of(boot_id: &[u8]) -> Self {
+        Self(xxhash_rust::xxh3::xxh3_64(boot_id))
+    }
+
+    /// Whether both are known, and differ.
+    pub fn is_apart_from(self, other: Self) -> bool {
+        self != other && self != Self::default() && other != Self::default()
+    }
 }
 
 impl Clocks {

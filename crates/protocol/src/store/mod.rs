@@ -25,7 +25,7 @@ use std::pin::Pin;
 use serde::{Deserialize, Serialize};
 
 pub use self::bounded::bounded;
-pub use self::clocks::{Basis, Clocks};
+pub use self::clocks::{Basis, Clocks, MachineId};
 pub use self::groups::{Groups, RecordGroup};
 pub use self::incarnation::{Incarnation, Succession, Traces};
 pub use self::numbering::Numbers;

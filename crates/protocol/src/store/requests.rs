@@ -179,6 +179,8 @@ pub enum MetaRequest {
     ReportSilentZone(String),
     /// About the trial.
     Trial(Box<TrialRequest>),
+    /// As [`Self::Testify`], from a worker on this machine.
+    TestifyOn(super::MachineId, Option<(Tenure, u64, u64)>, super::Basis),
 }
 
 impl Request {
@@ -217,6 +219,7 @@ impl MetaRequest {
             Self::ReportReserveSpent => ClusterVersion::SPENT_RESERVES,
             Self::Clocks(_) => ClusterVersion::TIME_BOUNDS,
             Self::Testify(..) => ClusterVersion::SECOND_CLOCKS,
+            Self::TestifyOn(..) => ClusterVersion::MACHINE_VOTES,
             Self::BeginAmong(..) => ClusterVersion::ZONES,
             Self::NoteQueuesCheckedAt(_) | Self::NoteNoQuotedIdsAt(_) => {
                 ClusterVersion::NAMED_CHECKS

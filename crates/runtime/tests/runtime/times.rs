@@ -1,6 +1,7 @@
 //! A time before 2001 is a slip, and neither deletes a key nor runs a timer.
 
-use leaseflow_protocol::workflow::{Ending, Invocation, Runner};
+use leaseflow_protocol::Value;
+use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Stop, Transaction};
 use leaseflow_runtime::{EarlyTimes, Limits, Sandbox};
 
 use crate::support::*;
@@ -58,5 +59,40 @@ fn only_a_testbed_whose_clock_is_early_takes_an_early_time() {
         };
         assert!(takes(testbed, 1000) && !takes(testbed, NOW_MS), "{call}");
         assert!(!takes(Limits::default(), 1000), "{call}");
+    }
+}
+
+/// As at a worker whose clock the others contradict.
+struct InDoubt(Keys);
+
+impl Transaction for InDoubt {
+    fn start_ms(&mut self, _: u64) -> Result<u64, Stop> {
+        Err(Stop)
+    }
+
+    fn get(&mut self, key: &str) -> Result<Option<Value>, Stop> {
+        self.0.get(key)
+    }
+
+    fn set(&mut self, key: &str, value: Option<Value>) -> Result<(), Stop> {
+        self.0.set(key, value)
+    }
+}
+
+#[test]
+fn no_time_is_refused_by_a_clock_that_is_in_doubt() {
+    for call in CALLS {
+        let mut sandbox = sandbox_for(call, Limits::default());
+        // The second is over ten years ahead of a clock in 1970, which only a timer minds.
+        for at_ms in [600_000, NOW_MS].into_iter().take(1 + usize::from(call.contains("schedule")))
+        {
+            let at_ms = at_ms.to_string();
+            let invocation = Invocation { now_unix_ms: 60_000, ..invocation("main", &at_ms) };
+            assert_eq!(
+                sandbox.run(invocation, &mut InDoubt(Keys::default())),
+                Ending::Stopped,
+                "{call}"
+            );
+        }
     }
 }

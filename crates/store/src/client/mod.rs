@@ -248,11 +248,17 @@ impl Store for Client {
             (Request::Meta(MetaRequest::Begin { profile, nonce }), Some(zone)) => {
                 return zone.clone().begin(self.clone(), profile, nonce).boxed();
             }
-            (request @ Request::Meta(MetaRequest::Clocks(_) | MetaRequest::Testify(..)), _) => {
+            (
+                request @ Request::Meta(
+                    MetaRequest::Clocks(_) | MetaRequest::Testify(..) | MetaRequest::TestifyOn(..),
+                ),
+                _,
+            ) => {
                 let detector = self.directory.detector.clone();
                 let with_nodes = move |mut reply| {
                     if let Ok(Reply::Clocks(clocks)) = &mut reply {
                         clocks.nodes_ms = detector.median_clock_ms();
+                        clocks.are_nodes_apart = detector.are_clocks_apart();
                     }
                     reply
                 };

@@ -73,8 +73,8 @@ fn call_store(shell: &Arc<Shell>, request: Request) -> PendingReply {
     let (reply, shell) = (shell.store.call(request), shell.clone());
     Box::pin(async move {
         let reply = reply.await?;
-        if let Reply::Begun(tenure, _) = &reply {
-            shell.queues.prepare_tenure(&shell.host(), *tenure).await;
+        if let Reply::Begun(tenure, view) = &reply {
+            shell.queues.prepare_tenure(&shell.host(), *tenure, view.version).await;
         }
         Ok(reply)
     })

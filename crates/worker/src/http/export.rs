@@ -86,7 +86,8 @@ pub(super) async fn export(call: Call) -> Result<Response, Failure> {
         .into_response())
 }
 
-/// A snapshot's name is its readers' nonce, its epoch, and the time by which keys had expired.
+/// A snapshot's name is its readers' nonce, its epoch, and the time by which keys had expired. If the
+/// clocks disagreed, the time by which they may have follows.
 async fn export_share(
     call: Call,
     loaded: Loaded,
@@ -95,15 +96,18 @@ async fn export_share(
     prefix: String,
     expired: Expired,
 ) -> Result<Response, Failure> {
-    let now_ms = call.ask(call.shell.queues.settle(&call.shell.host(), expired)).await?;
+    let settled = call.ask(call.shell.queues.settle(&call.shell.host(), expired)).await?;
     let parse = |name: &str| {
-        let numbers: Option<Vec<u64>> = name.split('.').map(|it| it.parse().ok()).collect();
-        let [nonce, epoch, now_ms] = numbers?.try_into().ok()?;
-        Some((nonce, Some(SnapshotEpoch(epoch)), now_ms))
+        let numbers: Vec<u64> = name.split('.').map(|it| it.parse().ok()).collect::<Option<_>>()?;
+        let (&[nonce, epoch, through_ms], rest @ ([] | [_])) = numbers.split_first_chunk()? else {
+            return None;
+        };
+        let doubtful_ms = rest.first().copied();
+        Some((nonce, Some(SnapshotEpoch(epoch)), Expired { through_ms, doubtful_ms, ..settled }))
     };
-    let named = name.map_or(Some((rand::random(), None, now_ms)), |name| parse(&name));
+    let named = name.map_or(Some((rand::random(), None, settled)), |name| parse(&name));
     let unnamed = || malformed("snapshot is not what Leaseflow-Snapshot gave".to_owned());
-    let (nonce, epoch, now_ms) = named.ok_or_else(unnamed)?;
+    let (nonce, epoch, expired) = named.ok_or_else(unnamed)?;
     if let Some(epoch) = epoch
         && call.ask(call.shell.current_view()).await?.has_snapshot_ended(epoch)
     {
@@ -113,8 +117,8 @@ async fn export_share(
     if epoch.is_some_and(|epoch| epoch != snapshot.epoch) {
         return Err(lost().into());
     }
-    let name = format!("{nonce}.{}.{now_ms}", snapshot.epoch.0);
-    let expired = Expired { through_ms: now_ms, ..Expired::default() };
+    let doubt = expired.doubtful_ms.map(|it| format!(".{it}")).unwrap_or_default();
+    let name = format!("{nonce}.{}.{}{doubt}", snapshot.epoch.0, expired.through_ms);
     Ok(([(SNAPSHOT_HEADER, name)], export_of(snapshot, loaded, prefix, expired, call)?)
         .into_response())
 }
@@ -143,14 +147,15 @@ fn export_of(
 async fn unexpired(
     mut page: Pairs,
     expired: Expired,
-    settled: impl Future<Output = Result<u64, Problem>>,
+    settled: impl Future<Output = Result<Expired, Problem>>,
 ) -> Result<Pairs, Problem> {
-    page.retain(|(_, value)| is_unexpired(value, expired.through_ms));
-    if let Some(pending_ms) = expired.pending_ms
-        && !page.iter().all(|(_, value)| is_unexpired(value, pending_ms))
-    {
-        let through_ms = settled.await?;
-        page.retain(|(_, value)| is_unexpired(value, through_ms));
+    // Says whether the rest are surely alive.
+    let mut sift = |expired: Expired| {
+        page.retain(|(_, value)| is_unexpired(value, expired.through_ms));
+        expired.doubtful_ms.is_none_or(|at_ms| page.iter().all(|(_, it)| is_unexpired(it, at_ms)))
+    };
+    if !sift(expired) && !sift(settled.await?) {
+        return Err(Expired::in_doubt());
     }
     Ok(page)
 }

@@ -17,7 +17,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::TryFutureExt;
-use leaseflow_engine::{Host, Split};
+use leaseflow_engine::{Expired, Host, Split};
 use leaseflow_net::fan_out::all_or_first_error;
 use leaseflow_protocol::admin::{KeyPage, KeyQuery};
 use leaseflow_protocol::expiry::{is_tombstone, is_unexpired, split_deadline};
@@ -59,16 +59,21 @@ pub(crate) async fn page(shell: &Shell, query: KeyQuery) -> Result<KeyPage, Prob
     // One that is ahead was by clocks that have since been put back.
     let final_ms = Some(reads.final_ms.load(Ordering::Acquire));
     let final_ms = final_ms.filter(|it| *it <= expired.through_ms).unwrap_or(0);
-    let new_ms = final_ms..=expired.pending_ms.unwrap_or(expired.through_ms);
+    let new_ms = final_ms..=expired.doubtful_ms.unwrap_or(expired.through_ms);
     if let Some(page) = unless_any_expires(shell, &listing, reverse, new_ms).await? {
         return Ok(page);
     }
-    let now_ms = shell.queues.settle(&shell.host(), expired).await?;
+    let Expired { through_ms: now_ms, doubtful_ms, .. } =
+        shell.queues.settle(&shell.host(), expired).await?;
     outwait_clocks(expired).await;
     reads.cutting_off.have_done(cut_off(shell).map_ok(|()| Duration::ZERO)).await?;
     write_back().await?;
     reads.final_ms.store(now_ms, Ordering::Release);
-    list(shell, &listing, reverse, now_ms).await
+    let Some(doubtful_ms) = doubtful_ms else {
+        return list(shell, &listing, reverse, now_ms).await;
+    };
+    let page = unless_any_expires(shell, &listing, reverse, now_ms..=doubtful_ms).await?;
+    page.ok_or_else(Expired::in_doubt)
 }
 
 /// The page, if it would be the same by any of these times.

@@ -26,6 +26,11 @@ export const lend = workflow({
     return tx.now + ttlMs;
   },
 });
+export const lendUntil = workflow({
+  run(tx, [key, expiresAtMs]) {
+    tx.put(key, 1, { expiresAtMs });
+  },
+});
 export const renew = workflow({
   keys: ([key]) => [key, "gate"],
   run(tx, [key]) {
@@ -44,10 +49,11 @@ export const plan = workflow({
 "#;
 const HOUR_MS: u64 = 3_600_000;
 
-/// A store whose clock is right, unless it is given a lead.
+/// A store whose clock is right, unless it is given a lead or a lag.
 struct Timely {
     store: Arc<TestStore>,
     lead_ms: u64,
+    lag_ms: u64,
     /// Otherwise this worker's writes stay in its journal.
     takes_write_backs: bool,
 }
@@ -62,14 +68,14 @@ impl Store for Timely {
         if is_write_back && !self.takes_write_backs {
             return Box::pin(std::future::pending());
         }
-        let reply = self.store.memory.lock().apply(request, unix_ms() + self.lead_ms);
+        let reply = self.store.memory.lock().apply(request, unix_ms() + self.lead_ms - self.lag_ms);
         Box::pin(std::future::ready(reply))
     }
 }
 
 impl Timely {
     fn on(store: &Arc<TestStore>) -> Self {
-        Self { store: store.clone(), lead_ms: 0, takes_write_backs: true }
+        Self { store: store.clone(), lead_ms: 0, lag_ms: 0, takes_write_backs: true }
     }
 
     async fn start(self, name: &str) -> Node {
@@ -253,6 +259,46 @@ async fn no_timer_is_set_while_the_stores_only_clock_is_far_ahead_of_the_workers
     let node = Timely { lead_ms: HOUR_MS, ..Timely::on(&TestStore::new()) }.start("right").await;
     let planned = node.call(Method::POST, "/v1/dry-runs/plan", &[], "40000").await.json();
     assert!(planned.to_string().contains("clocks disagree"), "{planned}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_listing_or_export_shows_a_key_whose_deadline_is_between_the_bounds() {
+    let node = Timely { lead_ms: HOUR_MS, ..Timely::on(&TestStore::new()) }.start("right").await;
+    for (key, left_ms) in [("hold-doubtful", HOUR_MS / 2), ("hold-lasting", 2 * HOUR_MS)] {
+        let arguments = json!([key, unix_ms() + left_ms]).to_string();
+        assert_eq!(node.run("lendUntil", key, &arguments).await.status, 200);
+    }
+    let assert_is_refused = async |path: &str| {
+        // An export has begun its answer by then, and is cut off.
+        let answer = async {
+            reqwest::get(format!("{}{path}", node.worker.url()))
+                .await?
+                .error_for_status()?
+                .text()
+                .await
+        };
+        assert!(answer.await.is_err(), "{path}");
+    };
+    join_all(["/v1/keys?", "/v1/export?", "/v1/export?share=1/1&"].map(async |path| {
+        assert_is_refused(&format!("{path}prefix=hold")).await;
+        assert!(shows_hold(&node, &format!("{path}prefix=hold-lasting")).await);
+    }))
+    .await;
+}
+
+/// The caller's clock is this worker's, and the store's is a week behind both.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_machines_clock_does_not_put_the_id_horizon_ahead() {
+    let lag_ms = 7 * 24 * HOUR_MS;
+    let node = Timely { lag_ms, ..Timely::on(&TestStore::new()) }.start("fast").await;
+    let before_ms = unix_ms() - lag_ms - HOUR_MS;
+    let set = node.client.set_id_window(Some(HOUR_MS), 0).await.unwrap();
+    assert!((before_ms..=unix_ms() - lag_ms - HOUR_MS + 100).contains(&set.horizon_ms), "{set:?}");
+    let body = json!({"length_ms": HOUR_MS, "horizon_ms": unix_ms() - HOUR_MS}).to_string();
+    assert_eq!(
+        node.call(Method::PUT, "/v1/id-window", &[], &body).await.json()["code"],
+        "unavailable"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

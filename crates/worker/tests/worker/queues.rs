@@ -228,7 +228,10 @@ async fn timers_go_on_if_the_worker_that_set_them_dies_while_a_shard_is_lost() {
             || matches!(
                 it,
                 Request::Meta(
-                    MetaRequest::Clock | MetaRequest::Clocks(_) | MetaRequest::Testify(..)
+                    MetaRequest::Clock
+                        | MetaRequest::Clocks(_)
+                        | MetaRequest::Testify(..)
+                        | MetaRequest::TestifyOn(..)
                 )
             )
     };

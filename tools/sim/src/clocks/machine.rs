@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::rc::Rc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll, Waker};
 
 use leaseflow_engine::{Command, Host, Queues};
@@ -11,15 +12,16 @@ use leaseflow_machines::Meta;
 use leaseflow_protocol::Tenure;
 use leaseflow_protocol::membership::{Profile, Renewal};
 use leaseflow_protocol::request::Answer;
-use leaseflow_protocol::store::{Layout, MetaRequest, Reply, Request};
+use leaseflow_protocol::store::{Layout, MachineId, MetaRequest, Reply, Request};
 
 const RENEWAL_INTERVAL_MS: u64 = 200;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Machine {
     pub wall_error_ms: i64,
-    /// How long its steady clock has stood still in all.
+    /// How long its steady clock has stood still in all, and how far it has leapt.
     pub lost_ms: u64,
+    pub leapt_ms: u64,
     pub paused_until_ms: u64,
     /// Its clocks stand still during that pause.
     pub is_frozen: bool,
@@ -46,14 +48,22 @@ pub(super) struct Worker {
     task: Pin<Box<dyn Future<Output = ()>>>,
 }
 
+/// A new boot id. Nothing depends on which.
+pub(super) fn boot() -> MachineId {
+    static BOOTS: AtomicU64 = AtomicU64::new(1);
+    MachineId(BOOTS.fetch_add(1, Ordering::Relaxed))
+}
+
 impl Worker {
+    /// On a machine that has just booted.
     pub(super) fn new(index: usize) -> Self {
-        Self::at(&index.to_string())
+        Self::at(&index.to_string(), boot())
     }
 
-    pub(super) fn at(address: &str) -> Self {
+    pub(super) fn at(address: &str, machine: MachineId) -> Self {
         let (unix_ms, steady_ms, call, reply) = Default::default();
         let queues = Queues::new(Layout::even(1));
+        queues.place_on(machine);
         let profile = Profile {
             name: format!("worker-{address}"),
             url: String::new(),
@@ -88,27 +98,27 @@ impl Worker {
         }
         self.renewed_ms = true_ms;
         if self.is_live(meta) {
-            let (revision, serving, snapshot, silent, gone, stall) = Default::default();
-            let tenure = self.tenure;
+            let (serving, snapshot, silent, gone, stall) = Default::default();
+            let (tenure, revision) = (self.tenure, meta.view().revision);
             let renewal = Renewal { tenure, revision, serving, snapshot, silent, gone, stall };
             meta.apply(MetaRequest::Renew(renewal), store_ms);
             return;
         }
         meta.apply(MetaRequest::Retire(self.tenure), store_ms);
         let begin = MetaRequest::Begin { profile: self.profile.clone(), nonce: true_ms };
-        let Reply::Begun(tenure, _) = meta.apply(begin, store_ms) else { unreachable!() };
+        let Reply::Begun(tenure, view) = meta.apply(begin, store_ms) else { unreachable!() };
         let process = Rc::clone(&self.process);
         drop((process.call.take(), process.reply.take()));
         (self.tenure, self.begun_ms) = (tenure, true_ms);
         self.task = Box::pin(async move {
-            process.queues.prepare_tenure(&*process, tenure).await;
+            process.queues.prepare_tenure(&*process, tenure, view.version).await;
             process.queues.keep_time(&*process).await;
         });
     }
 
     pub(super) fn poll(&mut self, machine: Machine, true_ms: u64) {
         self.process.unix_ms.set(true_ms.saturating_add_signed(machine.wall_error_ms));
-        self.process.steady_ms.set(true_ms - machine.lost_ms - super::START_MS);
+        self.process.steady_ms.set(true_ms + machine.leapt_ms - machine.lost_ms - super::START_MS);
         let has_asked = self.process.call.borrow().is_some();
         if self.process.reply.borrow().is_some() {
             self.read_ms = self.asked_ms;

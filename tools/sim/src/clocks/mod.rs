@@ -5,6 +5,8 @@
 //! wrong, or it is paused with its clocks, or any machines are paused while theirs run on.
 
 mod machine;
+#[cfg(test)]
+mod votes;
 
 use leaseflow_engine::Host;
 use leaseflow_machines::Meta;
@@ -156,6 +158,9 @@ impl Cluster {
     }
 
     fn serve(&mut self, index: usize, nodes_ms: &[u64], missed_ms: u64) {
+        let running = Vec::from_iter(self.nodes.iter().filter(|it| self.is_running(**it)));
+        let is_minor = |node| 2 * running.iter().filter(|it| *it == node).count() <= running.len();
+        let are_apart = running.iter().all(is_minor);
         let (worker, are_several) = (&mut self.workers[index], nodes_ms.len() > 1);
         let store_ms = nodes_ms[(nodes_ms.len() - 1) / 2] - if are_several { missed_ms } else { 0 };
         worker.keep_tenure(&mut self.meta, store_ms, self.true_ms);
@@ -164,6 +169,7 @@ impl Cluster {
             let mut reply = self.meta.apply(request, store_ms);
             if let Reply::Clocks(clocks) = &mut reply {
                 clocks.nodes_ms = are_several.then_some([nodes_ms[nodes_ms.len() / 2]; 2]);
+                clocks.are_nodes_apart = are_apart;
             }
             worker.process.reply.replace(Some(reply));
         }
@@ -184,6 +190,12 @@ impl Cluster {
         )
     }
 
+    /// Whether a key that it finds expired goes at once. Otherwise its run waits for a reading.
+    fn would_end(&self, index: usize, deadline_ms: u64) -> bool {
+        let process = &self.workers[index].process;
+        process.queues.store_time(process.unix_ms(), process.steady_ms()).was_read_past(deadline_ms)
+    }
+
     fn check_bounds(&self, index: usize) -> Checked {
         let (machine, worker) = (self.machines[index], &self.workers[index]);
         let gain_ms_max = GAIN_MS_MAX[usize::from(machine.wall_error_ms > 0)];
@@ -191,12 +203,13 @@ impl Cluster {
             (Some(error_ms), _) if error_ms > gain_ms_max => "makes a life too long",
             (Some(error_ms), _) if error_ms < -(ERROR_MS_MAX as i64) => "cuts a life short",
             (_, [Some(false), _]) => "shows a key late",
-            (_, [_, Some(true)]) => "ends a life early",
+            (_, [_, Some(true)]) if machine.leapt_ms == 0 => "ends a life early",
+            _ if self.would_end(index, self.true_ms + ERROR_MS_MAX + 1) => "has read past the time",
             _ => return Ok(()),
         };
         let can_commit =
             self.is_running(index) && self.node_clocks_ms().is_some() && worker.is_live(&self.meta);
-        // A run near a deadline waits for a reading. That shows a standstill at once, unless the
+        // A run with a deadline waits for a reading. That shows a standstill at once, unless the
         // store stood still too, and has yet to hear another machine.
         let is_excused = machine.is_frozen
             && worker.begun_ms < machine.paused_until_ms
@@ -239,10 +252,10 @@ mod tests {
         }
     }
 
-    const HOUR_MS: i64 = 3_600_000;
+    pub(super) const HOUR_MS: i64 = 3_600_000;
 
     /// The first of two machines has a worker and all of the store's nodes.
-    fn lopsided(seed: u64) -> Checked<Cluster> {
+    pub(super) fn lopsided(seed: u64) -> Checked<Cluster> {
         let mut cluster = Cluster {
             machines: vec![Machine::default(); 2],
             workers: (0..2).map(Worker::new).collect(),
@@ -294,7 +307,7 @@ mod tests {
     }
 
     /// Three machines have a worker each. The first of those, or a fourth, has the whole store.
-    fn with_three_workers(seed: u64, store: usize) -> Checked<Cluster> {
+    pub(super) fn with_three_workers(seed: u64, store: usize) -> Checked<Cluster> {
         let mut cluster = Cluster {
             machines: vec![Machine::default(); 4],
             workers: (0..3).map(Worker::new).collect(),
@@ -372,7 +385,7 @@ mod tests {
 
     impl Cluster {
         /// The first machine, which has the store, is down for so long. The second stays down.
-        fn restart_alone(&mut self, down_ms: u64) {
+        pub(super) fn restart_alone(&mut self, down_ms: u64) {
             self.workers[0] = Worker::new(0);
             self.machines[0].paused_until_ms = self.true_ms + down_ms;
             self.machines[1].paused_until_ms = u64::MAX;
@@ -481,8 +494,9 @@ mod tests {
         for seed in 0..10 {
             // The first two stand for one machine, which has the store.
             let mut cluster = with_three_workers(seed, 0)?;
+            let shared = machine::boot();
             for port in 0..2 {
-                cluster.workers[port] = Worker::at(&format!("shared:{port}"));
+                cluster.workers[port] = Worker::at(&format!("shared:{port}"), shared);
                 cluster.machines[port].wall_error_ms = HOUR_MS;
                 cluster.machines[port].paused_until_ms = cluster.true_ms + 5000;
             }

@@ -13,6 +13,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use leaseflow_protocol::store::MachineId;
 use tokio::time::Instant;
 
 use crate::shape::NodeIndex;
@@ -37,6 +38,7 @@ struct Reading {
     steady: Duration,
     /// What the node last said, when it was asked, and when its answer came.
     answer: (u64, Instant, Instant),
+    machine: MachineId,
 }
 
 impl Reading {
@@ -61,7 +63,25 @@ impl Clocks {
         let known = self.readings.get(&node).map(|reading| reading.at(self.steady));
         let since_epoch = known.filter(|known| (least..=most).contains(known)).unwrap_or(least);
         let answer = (unix_ms, sent, now);
-        self.readings.insert(node, Reading { since_epoch, steady: self.steady, answer });
+        let machine = self.readings.get(&node).map(|it| it.machine).unwrap_or_default();
+        self.readings.insert(node, Reading { since_epoch, steady: self.steady, answer, machine });
+    }
+
+    /// Notes which machine `node` is on, from the padding of its last answer.
+    pub(super) fn place(&mut self, node: NodeIndex, padding: &[u8]) {
+        if let Some(reading) = self.readings.get_mut(&node) {
+            reading.machine =
+                MachineId(padding.first_chunk().map_or(0, |it| u64::from_le_bytes(*it)));
+        }
+    }
+
+    /// Whether no one machine has most of the nodes that are heard, and so decides their time.
+    pub(super) fn are_apart(&self) -> bool {
+        let heard = self.recent().count();
+        let others = |one: &Reading| {
+            self.recent().filter(|it| it.machine.is_apart_from(one.machine)).count()
+        };
+        heard > 1 && self.recent().all(|it| 2 * others(it) >= heard)
     }
 
     pub(super) fn has_any(&self) -> bool {
@@ -123,6 +143,21 @@ mod tests {
         assert_eq!(time_ms(AHEAD_MS, &[AHEAD_MS, RIGHT_MS], 5), RIGHT_MS);
         assert_eq!(time_ms(5, &[RIGHT_MS, RIGHT_MS], 3), RIGHT_MS);
         assert_eq!(time_ms(AHEAD_MS, &[], 1), AHEAD_MS);
+    }
+
+    #[test]
+    fn nodes_are_apart_unless_one_machine_may_have_most_of_those_that_are_heard() {
+        let are_apart = |machines: &[u64]| {
+            let (mut clocks, now) = (Clocks::default(), Instant::now());
+            for (node, machine) in (0..).zip(machines) {
+                clocks.record(node, RIGHT_MS, now, now);
+                clocks.place(node, &machine.to_le_bytes());
+            }
+            clocks.are_apart()
+        };
+        let apart: [&[u64]; 3] = [&[1, 2], &[1, 2, 3], &[1, 1, 2, 2, 3]];
+        let together: [&[u64]; 5] = [&[1], &[1, 1, 1], &[1, 1, 2], &[1, 0, 2], &[0, 0, 0]];
+        assert_eq!((apart.map(are_apart), together.map(are_apart)), ([true; 3], [false; 5]));
     }
 
     #[test]

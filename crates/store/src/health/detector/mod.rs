@@ -57,7 +57,8 @@ pub(crate) struct Probe {
     pub padding: Value,
 }
 
-/// The node's call interval, its wall clock, and the probe's padding.
+/// The node's call interval, its wall clock, and the probe's padding after its machine's id. An earlier
+/// release sends only the padding, which is zeros, and ignores all of that.
 pub(crate) type Echo = (u64, u64, Value);
 
 /// What one process knows of the links to the store's nodes.
@@ -206,6 +207,11 @@ impl Detector {
         self.lock().clocks.median_ms(Instant::now())
     }
 
+    /// Whether no one machine has most of the nodes that this process hears.
+    pub(crate) fn are_clocks_apart(&self) -> bool {
+        self.lock().clocks.are_apart()
+    }
+
     /// The round trip to each node that answers, nearest first.
     pub(crate) fn distances(&self) -> BTreeSet<(Duration, NodeIndex)> {
         self.lock().links.iter().filter_map(|(node, it)| Some((it.distance()?, *node))).collect()
@@ -296,7 +302,8 @@ impl Detector {
                 self.crossings.record_news(crossing);
             }
             let interval_ms = self.lock().own_call_interval_ms();
-            prober.send::<Echo>(&(interval_ms, wall_ms(), padding)).await?;
+            let padding = [&leaseflow_net::machine_id().0.to_le_bytes()[..], &padding].concat();
+            prober.send::<Echo>(&(interval_ms, wall_ms(), padding.into())).await?;
         }
     }
 

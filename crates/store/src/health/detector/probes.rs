@@ -124,7 +124,7 @@ impl Directory {
                 self.doubt_standing(node);
                 self.redial(node, Purpose::Probes).await
             };
-            let (call_interval_ms, unix_ms, _): Echo = tokio::select! {
+            let (call_interval_ms, unix_ms, padding): Echo = tokio::select! {
                 biased;
                 echo = exchange => echo?,
                 rival = rival => return rival,
@@ -133,6 +133,7 @@ impl Directory {
                 resumed.notify_one();
             }
             self.detector.lock().clocks.record(node, unix_ms, sent_at, Instant::now());
+            self.detector.lock().clocks.place(node, &padding);
             self.detector.change(node, |link| {
                 // That a node was down says nothing of its links.
                 if link.is_down {
