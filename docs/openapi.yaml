@@ -806,8 +806,8 @@ paths:
       x-scope: admin
       summary: Set how long ids are kept
       parameters:
-        - name: floor_ms
-          in: query
+        - name: Leaseflow-Horizon-Floor
+          in: header
           description: Replaces the body's horizon with the cluster's time less the length, or with this if that is later. Give 0 unless you restore another cluster's horizon.
           schema: { type: integer, format: int64, minimum: 0 }
         - name: Leaseflow-Seen-Revision
@@ -816,7 +816,7 @@ paths:
           schema: { type: integer, format: int64, minimum: 0 }
         - $ref: "#/components/parameters/Timeout"
       requestBody:
-        description: A horizon can never be lowered, so prefer `floor_ms` to your own clock. One that the cluster's clocks have not passed is refused.
+        description: A horizon can never be lowered, so prefer `Leaseflow-Horizon-Floor` to your own clock. One that the cluster's clocks have not passed is refused.
         required: true
         content: { application/json: { schema: { $ref: "#/components/schemas/IdWindow" } } }
       responses:

@@ -327,14 +327,13 @@ impl Client {
         seen: u64,
         IdWindow { length_ms, horizon_ms }: IdWindow,
     ) -> Result<Option<IdWindow>, Error> {
-        // A worker goes by `floor_ms` and the cluster's time. One of the last release takes this horizon.
+        // A worker goes by the floor and the cluster's time. One of the last release takes this horizon.
         let now_ms = unix_ms().min(self.latest_server_ms().await?);
         let trailing_ms = length_ms.map_or(0, |length_ms| now_ms.saturating_sub(length_ms));
         let window = IdWindow { length_ms, horizon_ms: horizon_ms.max(trailing_ms) };
         let body = serde_json::to_vec(&window).expect("a window is plain data");
-        let condition = Some((SEEN_REVISION_HEADER, seen));
-        let path = format!("/v1/id-window?floor_ms={horizon_ms}");
-        let answer = self.request_if(condition, Method::PUT, &path, body);
+        let headers = [(SEEN_REVISION_HEADER, seen), ("leaseflow-horizon-floor", horizon_ms)];
+        let answer = self.request_if(headers, Method::PUT, "/v1/id-window", body);
         let set: IdWindow = self.json(answer.await?).await?;
         Ok((set.length_ms == length_ms && set.horizon_ms >= horizon_ms).then_some(set))
     }
@@ -396,10 +395,10 @@ impl Client {
         self.request_if(None, method, path, body).await
     }
 
-    /// `condition` is a header.
+    /// Each condition is a header.
     pub(crate) async fn request_if(
         &self,
-        condition: Option<(&str, u64)>,
+        conditions: impl IntoIterator<Item = (&'static str, u64)> + Copy,
         method: Method,
         path: &str,
         body: impl Into<Bytes>,
@@ -409,7 +408,7 @@ impl Client {
         let pool = self.pool();
         let ask = |endpoint| {
             let mut request = Endpoint::request(endpoint, method.clone(), path).body(body.clone());
-            if let Some((header, seen)) = condition {
+            for (header, seen) in conditions {
                 request = request.header(header, seen);
             }
             self.attempt(endpoint, request, deadline)

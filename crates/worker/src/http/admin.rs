@@ -161,18 +161,13 @@ pub(super) async fn lease(call: Call) -> Reply<Lease> {
 }
 
 /// The caller's clock gives the horizon and this worker's checks it, since it can never fall again.
-#[derive(Deserialize)]
-struct WindowQuery {
-    floor_ms: Option<u64>,
-}
-
 pub(super) async fn set_id_window(call: Call, body: Body) -> Reply<IdWindow> {
     let window: IdWindow = call.json(body, SETTING_BYTES_MAX).await?;
     if window.length_ms.is_some_and(|length_ms| length_ms < ID_WINDOW_MS_MIN) {
         let message = format!("an id window is at least {ID_WINDOW_MS_MIN} ms long");
         return Err(malformed(message).into());
     }
-    let WindowQuery { floor_ms } = call.query()?;
+    let floor_ms = call.number("leaseflow-horizon-floor")?;
     let window = call.ask(id_window::dated(&call.shell, window, floor_ms)).await?;
     call.audit("set-id-window", &serde_json::json!(window).to_string()).await?;
     let late = "the window has not reached every worker yet; check the status, and set it again";
