@@ -36,3 +36,5 @@ Reading the time before each look at an index would make every idle consumer a l
 ## What is left
 
 A machine that is paused with every clock that it can hear, and a cluster that has one machine. A sandbox with a kernel of its own has its own boot id, and passes for a machine.
+
+The membership service counts the workers' times on by its logical clock, which follows a leap of the store's for up to 250 ms. So a leap of under 0.4 s, of both clocks of a machine with a worker and the store, looks like agreement until another worker is next heard. The simulation found this, and also that a longer leap got into a reading through the last one, which is mended.

@@ -116,8 +116,16 @@ impl Reading {
         let doubted_ms = last.and_then(doubted_so_far).unwrap_or(0);
         if doubted_ms < SETTLING_MS {
             // What has upset the store's clock has upset its count of the other workers' too.
-            let reached_ms = last.map_or(0, |last| last.earliest_ms + when.since_ms(last.when));
             let gained_ms = if earliest_ms < clocks.unix_ms { MISCOUNT_MS_MAX } else { 0 };
+            let reached_ms = last.map_or(0, |last| {
+                let counted_ms = last.earliest_ms + when.since_ms(last.when);
+                // This machine's clock may have leapt with the store's.
+                if gained_ms > 0 && counted_ms > earliest_ms {
+                    last.earliest_ms
+                } else {
+                    counted_ms
+                }
+            });
             let sure_ms = earliest_ms.saturating_sub(gained_ms).min(own_ms + CLOCK_TOLERANCE_MS);
             earliest_ms = earliest_ms.min(reached_ms.max(sure_ms));
             let missed_ms = if is_store_behind { MISCOUNT_MS_MAX } else { 0 };
