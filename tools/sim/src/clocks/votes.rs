@@ -110,14 +110,14 @@ fn leap(seed: u64, leaps_ms: RangeInclusive<u64>) -> Checked {
 
 #[test]
 fn a_leap_of_both_of_a_machines_clocks_carries_no_reading_past_the_time() -> Checked {
-    (0..60).try_for_each(|seed| leap(seed, 400..=9000))
+    (0..60).try_for_each(|seed| leap(seed, 400..=9000).and_then(|()| leap(seed, 300..=350)))
 }
 
 /// The logical clock takes a leap this short for time that has passed.
 #[test]
 #[should_panic(expected = "known issue")]
-fn nor_does_a_leap_of_a_third_of_a_second() {
-    (0..60).try_for_each(|seed| leap(seed, 300..=350)).expect("known issue");
+fn nor_does_a_leap_of_a_fifth_of_a_second() {
+    (0..60).try_for_each(|seed| leap(seed, 150..=250)).expect("known issue");
 }
 
 #[test]
