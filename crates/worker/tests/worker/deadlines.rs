@@ -296,7 +296,7 @@ async fn one_machines_clock_does_not_put_the_id_horizon_ahead() {
     assert!((before_ms..=unix_ms() - lag_ms - HOUR_MS + 100).contains(&set.horizon_ms), "{set:?}");
     let body = json!({"length_ms": HOUR_MS, "horizon_ms": unix_ms() - HOUR_MS}).to_string();
     assert_eq!(
-        node.call(Method::PUT, "/v1/id-window", &[], &body).await.json()["code"],
+        node.call(Method::PUT, "/v1/id-window", &[], body).await.json()["code"],
         "unavailable"
     );
 }
