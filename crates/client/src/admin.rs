@@ -250,15 +250,15 @@ impl Client {
         seen: u64,
         IdWindow { length_ms, horizon_ms }: IdWindow,
     ) -> Result<Option<IdWindow>, Error> {
-        // A horizon never falls, so this machine's clock alone must not raise it.
+        // A worker goes by the floor and the cluster's time. One of the last release takes this horizon.
         let now_ms = unix_ms().min(self.latest_server_ms().await?);
         let trailing_ms = length_ms.map_or(0, |length_ms| now_ms.saturating_sub(length_ms));
         let window = IdWindow { length_ms, horizon_ms: horizon_ms.max(trailing_ms) };
         let body = serde_json::to_vec(&window).expect("a window is plain data");
-        let condition = Some((SEEN_REVISION_HEADER, seen));
-        let answer = self.request_if(condition, Method::PUT, "/v1/id-window", body);
+        let headers = [(SEEN_REVISION_HEADER, seen), ("leaseflow-horizon-floor", horizon_ms)];
+        let answer = self.request_if(headers, Method::PUT, "/v1/id-window", body);
         let set: IdWindow = self.json(answer.await?).await?;
-        Ok((set.length_ms == length_ms && set.horizon_ms >= window.horizon_ms).then_some(set))
+        Ok((set.length_ms == length_ms && set.horizon_ms >= horizon_ms).then_some(set))
     }
 
     /// The end of the second that a worker dates its answer with.
@@ -318,10 +318,10 @@ impl Client {
         self.request_if(None, method, path, body).await
     }
 
-    /// `condition` is a header.
+    /// Each condition is a header.
     pub(crate) async fn request_if(
         &self,
-        condition: Option<(&str, u64)>,
+        conditions: impl IntoIterator<Item = (&'static str, u64)> + Copy,
         method: Method,
         path: &str,
         body: impl Into<Bytes>,
@@ -333,7 +333,7 @@ impl Client {
         let may_resume = has_effects && (condition.is_some() || may_be_resumed(&method, path));
         let ask_once = |endpoint| {
             let mut request = Endpoint::request(endpoint, method.clone(), path).body(body.clone());
-            if let Some((header, seen)) = condition {
+            for (header, seen) in conditions {
                 request = request.header(header, seen);
             }
             self.attempt(endpoint, request, deadline)

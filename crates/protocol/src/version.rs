@@ -100,6 +100,9 @@ impl ClusterVersion {
     pub const MODULE_STATE: Self = Self(27);
     /// A store that goes on without some nodes gives up what only their placement maps say.
     pub const RULINGS: Self = Self(27);
+    /// A worker says [which machine](crate::store::MachineId) its clock is on. A store that has stood
+    /// still is not believed once its witness leaves, and the ids' horizon heeds the workers' clocks.
+    pub const MACHINE_VOTES: Self = Self(27);
     /// The last release's. A worker serves no earlier one: it raises such a cluster to this first.
     pub const OLDEST_SERVED: Self = Self(26);
     /// The last of these.

@@ -28,7 +28,6 @@ use super::call::{Call, malformed};
 use super::spelling::{self, Failure};
 use crate::admin::overview::Survey;
 use crate::admin::{deployments, id_window, upgrade};
-use crate::clock::unix_ms;
 use crate::reads::loaded::Wanted;
 use crate::reads::{listing, records};
 
@@ -179,10 +178,8 @@ pub(super) async fn set_id_window(call: Call, body: Body) -> Reply<IdWindow> {
         let message = format!("an id window is at least {ID_WINDOW_MS_MIN} ms long");
         return Err(malformed(message).into());
     }
-    if window.horizon_ms > unix_ms() {
-        let message = "that horizon is in this worker's future; check both machines' clocks";
-        return Err(malformed(message).into());
-    }
+    let floor_ms = call.number("leaseflow-horizon-floor")?;
+    let window = call.ask(id_window::dated(&call.shell, window, floor_ms)).await?;
     call.audit("set-id-window", &serde_json::json!(window).to_string()).await?;
     let late = "the window has not reached every worker yet; check the status, and set it again";
     let seen = call.number(SEEN_REVISION_HEADER)?;
