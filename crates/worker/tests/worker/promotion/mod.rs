@@ -5,8 +5,8 @@ mod incarnations;
 mod lagging;
 mod later_shards;
 mod leases;
-mod old_primary;
 mod leftovers;
+mod old_primary;
 mod reopening;
 
 use std::fs;
