@@ -444,6 +444,9 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [A rollback dropped newer workflows in silence](r3-15-rollback-drops-workflows.md)
 - [The dashboard paid twice, and showed one token's data to the next](r3-15-dashboard-pays-twice.md)
 - [The dashboard paid twice, and asked with old figures](r5-1-dashboard-pays-twice-and-misleads.md)
+- [Event loops acknowledged events that no handler had finished](r5-loops-acknowledge-unfinished-events.md)
+- [Loops ended at the refusal of a JWT that had been replaced](r5-loops-end-at-a-stale-exchange.md)
+- [A history with no timeout never came](r5-loops-history-hangs-with-no-timeout.md)
 - [An SDK called a committed payment refused](r5-1-committed-payment-is-refused.md)
 - [One name for two clusters paid at both](r5-1-one-name-pays-at-two-clusters.md)
 - [A proxy that removed both copies of a name could change it](r5-1-stripping-proxy-goes-unnoticed.md). **Open in part.**

@@ -82,6 +82,10 @@ func (f *tokenFile) exchange(w *worker, jwt string) {
 	case err != nil:
 		f.failure = w.silence(err, false)
 	case a.Token == "":
+		// A refusal says nothing of what has replaced this JWT meanwhile.
+		if contents, err := os.ReadFile(f.path); err == nil && !strings.Contains(string(contents), jwt) {
+			a.Code = "unavailable"
+		}
 		f.failure, f.refusedJWT, f.refusedAt = a, jwt, time.Now()
 	default:
 		f.token, f.jwt, f.failure, f.exchangedAt = a.Token, jwt, answer{}, time.Now()

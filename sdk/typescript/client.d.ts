@@ -215,6 +215,7 @@ export class Client<Module = AnyWorkflows> {
   /**
    * A topic's events, as they come, through any outage. One is acknowledged only if the loop
    * goes on to the next, so after `break` or an exception it is offered again.
+   * Each `for await` is a loop of its own.
    */
   events<T = any>(topic: string, options?: EventsOptions): AsyncGenerator<LoopEvent<T>, void>;
 

@@ -5,6 +5,7 @@ Each call is retried by itself, beside its loop, since it may need a part of the
 """
 
 import asyncio
+import os
 import time
 from collections import deque
 from collections.abc import AsyncGenerator, Awaitable, Callable, Iterable
@@ -14,7 +15,7 @@ from typing import TypeVar
 
 from ._answers import Event, LeaseflowError
 from ._frames import Body
-from ._workers import PASSING_CODES
+from ._workers import will_pass
 
 # Events that a loop goes past within this time share one acknowledgement.
 GATHER_S = 0.025
@@ -49,10 +50,13 @@ class Passed:
     """Those of one loop. The queues are shared with its handler's thread."""
 
     topic: str
+    # A forked child has a copy, and must leave its events to the parent.
+    pid: int = field(default_factory=os.getpid)
     ids: deque[str] = field(default_factory=deque)
     # Each with its delay in milliseconds.
     retries: deque[tuple[Event, int]] = field(default_factory=deque)
-    retry_in_hand: tuple[Event, int] | None = None
+    # By id, the retries of events that are still in hand, whose delays may yet change.
+    retries_in_hand: dict[str, tuple[Event, int]] = field(default_factory=dict)
     # The events of the latest delivery that have not been given out.
     waiting: deque[Event] = field(default_factory=deque)
     receipt: int | None = None
@@ -60,12 +64,13 @@ class Passed:
     flushed_at_s: float = 0.0
     timer: asyncio.TimerHandle | None = None
 
-    def put_down(self) -> bool:
-        """Says whether the event in hand is to be retried."""
-        retry, self.retry_in_hand = self.retry_in_hand, None
-        if retry:
-            self.retries.append(retry)
-        return retry is not None
+    def is_inherited(self) -> bool:
+        return self.pid != os.getpid()
+
+    def put_down(self) -> None:
+        for id in list(self.retries_in_hand):
+            if retry := self.retries_in_hand.pop(id, None):
+                self.retries.append(retry)
 
     def release(self) -> None:
         if ids := [event.id for event in _drain(self.waiting)]:
@@ -135,6 +140,9 @@ class Acks:
 
     async def send_last(self, passed: Passed) -> None:
         """If this is lost, they are only offered again."""
+        if passed.is_inherited():
+            self._loops.discard(passed)
+            return
         if passed.timer:
             passed.timer.cancel()
         passed.put_down()
@@ -158,7 +166,7 @@ class Acks:
                 await self._tell(passed.topic, report)
                 passed.unconfirmed.discard(report)
             except LeaseflowError as error:
-                if error.code not in PASSING_CODES:
+                if not will_pass(error):
                     raise
                 await asyncio.sleep(RETRY_PAUSE_S)
 

@@ -20,16 +20,17 @@ from ._answers import (
     RefusedError,
     outcome_of,
 )
-from ._events import EVENTS_MAX, Reader, events_of
+from ._events import EVENTS_MAX, InHand, Reader, events_of
 from ._feed import Feed
 from ._frames import Body, Operation
 from ._host import Host
 from ._http import Request, target
+from ._iterators import AsyncEvents
 from ._json import to_json
 from ._token_file import TokenFile
 from ._trust import Trust
 from ._worker import Address, Worker
-from ._workers import PASSING_CODES, Workers
+from ._workers import Workers, will_pass
 
 URL_DEFAULT = "http://127.0.0.1:7400"
 TIMEOUT_S_DEFAULT = 10.0
@@ -242,7 +243,7 @@ class AsyncClient:
                 return
             query["after"] = page["next"]
 
-    async def events(
+    def events(
         self, topic: str, *, max: int = EVENTS_MAX, lease_s: float = LEASE_S_DEFAULT
     ) -> AsyncGenerator[Event, None]:
         """A topic's events, as they come, through any outage.
@@ -251,12 +252,17 @@ class AsyncClient:
         exception it is offered again. `lease_s` is how long one event may take. The loop takes
         about a second's work at once, and never more than `max`.
         """
+        return AsyncEvents(self._loop_over(topic, max, lease_s))
+
+    async def _loop_over(
+        self, topic: str, max: int, lease_s: float
+    ) -> AsyncGenerator[InHand, None]:
         reader = self._reader(topic, max, lease_s)
         try:
             while True:
-                while event := reader.take():
-                    yield event
-                    if reader.go_past(event):
+                while in_hand := reader.take():
+                    yield in_hand
+                    if reader.resume():
                         await reader.hurry()
                 await outlast(reader.refill())
         finally:
@@ -376,7 +382,7 @@ async def outlast(call: Coroutine[Any, Any, T]) -> T | None:
     try:
         return await call
     except LeaseflowError as error:
-        if error.code not in PASSING_CODES:
+        if not will_pass(error):
             raise
     await asyncio.sleep(RECEIVE_WAIT_S)
     return None

@@ -5,7 +5,7 @@ it lets events wait. It gives an event out only within that time, so each has `l
 It releases the events that it has not reached by then, for any consumer to take.
 
 A handler may block the client's thread, so the loop reads the clock at each step.
-`take` and `go_past` are for the handler's thread, and the coroutines for the client's.
+`take`, `resume` and `InHand` are for the handler's thread, and the coroutines for the client's.
 """
 
 import asyncio
@@ -42,6 +42,28 @@ class Stopwatch:
         return max(time.monotonic() - self._steady_s, time.time() - self._wall_s)
 
 
+class InHand:
+    """An event that was given out. Only `go_past` acknowledges one."""
+
+    def __init__(self, event: Event, passed: Passed) -> None:
+        self.event, self._passed = event, passed
+        self._is_put_off = False
+        vars(event)["_retry"] = self._retry_in
+
+    def go_past(self) -> None:
+        """Its handler has finished with it."""
+        del vars(self.event)["_retry"]
+        if not self._is_put_off:
+            self._passed.ids.append(self.event.id)
+
+    def _retry_in(self, seconds: float) -> None:
+        if self._passed.is_inherited():
+            raise TypeError("retry_in must be called in the loop's own process")
+        _check_range("retry_in's seconds", seconds, 0, LEASE_S_MAX)
+        self._is_put_off = True
+        self._passed.retries_in_hand[self.event.id] = self.event, math.ceil(seconds * 1000)
+
+
 class Reader:
     def __init__(self, acks: Acks, receive: Receive, topic: str, most: int, lease_s: float) -> None:
         _check_range("max", most, 1, EVENTS_MAX)
@@ -56,7 +78,7 @@ class Reader:
         self._given = 0
         self._given_at_s = 0.0
 
-    def take(self) -> Event | None:
+    def take(self) -> InHand | None:
         """The next event, unless the loop must `refill` first."""
         if not self._is_fresh():
             return None
@@ -65,19 +87,13 @@ class Reader:
         except IndexError:
             return None
         self._given, self._given_at_s = self._given + 1, time.monotonic()
+        return InHand(event, self._passed)
 
-        def retry_in(seconds: float) -> None:
-            _check_range("retry_in's seconds", seconds, 0, LEASE_S_MAX)
-            self._passed.retry_in_hand = event, math.ceil(seconds * 1000)
-
-        vars(event)["_retry"] = retry_in
-        return event
-
-    def go_past(self, event: Event) -> bool:
-        """Says whether to `hurry`: the event was slow, or the timer is late."""
-        del vars(event)["_retry"]
-        if not self._passed.put_down():
-            self._passed.ids.append(event.id)
+    def resume(self) -> bool:
+        """Comes after each event. Says whether to `hurry`: it was slow, or the timer is late."""
+        if self._passed.is_inherited():
+            self._passed, self._asked = Passed(self._passed.topic), None
+        self._passed.put_down()
         since_s = min(self._given_at_s, self._passed.flushed_at_s + GATHER_S)
         return time.monotonic() > since_s + GATHER_S
 

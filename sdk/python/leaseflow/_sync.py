@@ -20,7 +20,8 @@ from ._async import (
     times_of,
     watch_of,
 )
-from ._events import EVENTS_MAX
+from ._events import EVENTS_MAX, InHand
+from ._iterators import Events
 from ._loop import own_thread
 
 
@@ -193,12 +194,15 @@ class Client:
         exception it is offered again. `lease_s` is how long one event may take. The loop takes
         about a second's work at once, and never more than `max`.
         """
+        return Events(self._loop_over(topic, max, lease_s))
+
+    def _loop_over(self, topic: str, max: int, lease_s: float) -> Generator[InHand, None, None]:
         reader = self._client._reader(topic, max, lease_s)
         try:
             while True:
-                while event := reader.take():
-                    yield event
-                    if reader.go_past(event):
+                while in_hand := reader.take():
+                    yield in_hand
+                    if reader.resume():
                         own_thread().wait(reader.hurry())
                 own_thread().wait(outlast(reader.refill()))
         finally:

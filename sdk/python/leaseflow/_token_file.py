@@ -61,7 +61,9 @@ class TokenFile:
             self.token, self.failure = body["token"], {}
             self._jwt, self._exchanged_at = jwt, monotonic()
             return
-        self.failure = {"code": body["code"], "message": body["message"]}
+        # A refusal says nothing of what has replaced this JWT meanwhile.
+        code = body["code"] if self._read() in (jwt, None) else "unavailable"
+        self.failure = {"code": code, "message": body["message"]}
         if "is_silence" not in body:
             self._refused_jwt, self._refused_at = jwt, monotonic()
 

@@ -21,6 +21,8 @@ from ._worker import IDLE_LINKS_MAX, Worker
 
 # How long the first worker gets. It doubles, so that slow work still finishes.
 PATIENCE_FIRST_S = 1.0
+# A call's own timeout may be infinite.
+PATIENCE_MAX_S = 3600.0
 # Of a call's time, the most that its first worker gets.
 FIRST_SHARE_MAX = 0.75
 PAUSE_FIRST_S = 0.005
@@ -88,7 +90,7 @@ class Workers:
             if routed and turn == 0:
                 worker = routed.worker
             if is_sent:
-                sent = time.monotonic()
+                sent, patience_s = time.monotonic(), min(patience_s, PATIENCE_MAX_S)
                 try:
                     reached = worker or await host.reach(shift, deadline)
                     if isinstance(reached, Worker):
@@ -167,6 +169,11 @@ class Workers:
         is_covered = self._tokens + change >= 0
         self._tokens += change * is_covered
         return is_covered
+
+
+def will_pass(error: LeaseflowError) -> bool:
+    """Whether a loop goes on after it. If an unknown call's cause lasts, the next is refused."""
+    return isinstance(error, UnknownError) or error.code in PASSING_CODES
 
 
 def _unreachable(failures: dict[Host, str]) -> str:

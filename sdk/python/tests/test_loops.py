@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import json
+import math
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
@@ -145,3 +146,19 @@ def test_closing_sends_the_acknowledgements_of_all_loops_together():
         assert topics == {"mail", "post"}
 
     asyncio.run(main())
+
+
+def test_a_history_with_no_timeout_is_read():
+    class Archive(Scripted):
+        def do_GET(self):
+            super().do_GET({"lines": [{}], "next": None} if "history" in self.path else LATE)
+
+    async def main(url):
+        async with AsyncClient(url, timeout_s=math.inf) as client:
+            return [line async for line in client.history("a")]
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Archive) as server:
+        threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+        reading = main(f"http://127.0.0.1:{server.server_port}")
+        assert asyncio.run(asyncio.wait_for(reading, 60)) == [{}]
+        server.shutdown()

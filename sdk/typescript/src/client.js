@@ -9,6 +9,7 @@ const { setMaxListeners } = require("node:events");
 const { AbortedError, AddressError, GapError, LeaseflowError } = require("./answers.js");
 const { RefusedError, UnknownError, resultOf } = require("./answers.js");
 const { RUN_OPTIONS, checkId, checkName, checkOptions, faultInOptions } = require("./answers.js");
+const { eventIterator } = require("./event-iterator.js");
 const { readEvents } = require("./events.js");
 const { queryOf, readFeed, timesOf } = require("./feed.js");
 const { Host } = require("./host.js");
@@ -183,7 +184,12 @@ class Client {
   }
 
   /** @param {string} topic @param {import("../client.js").EventsOptions} options @param {unknown[]} surplus */
-  async *events(topic, options = {}, ...surplus) {
+  events(topic, options = {}, ...surplus) {
+    return eventIterator(() => this.#loop(topic, options, surplus));
+  }
+
+  /** @param {string} topic @param {import("../client.js").EventsOptions} options @param {unknown[]} surplus */
+  async *#loop(topic, options, surplus) {
     checkOptions(options, [...RECEIVE_OPTIONS, "signal"], surplus);
     const { timeoutMs } = options;
     yield* readEvents(

@@ -58,7 +58,9 @@ class TokenFile {
         [this.token, this.failure] = [body.token, undefined];
         this.#exchanged = { jwt: text, ms: performance.now() };
       } else {
-        this.failure = { code: body.code, message: body.message };
+        // A refusal says nothing of what has replaced this JWT meanwhile.
+        const code = (this.#read() ?? text) === text ? body.code : "unavailable";
+        this.failure = { code, message: body.message };
         if (!isSilence) this.#refused = { jwt: text, ms: performance.now() };
       }
     }));

@@ -13,6 +13,8 @@ const { Routes } = require("./routes.js");
 
 /** How long the first worker gets. It doubles, so that slow work still finishes. */
 const PATIENCE_FIRST_MS = 1000;
+/** A call's own timeout may be infinite, and Node makes any timer of over 24 days 1 ms. */
+const PATIENCE_MAX_MS = 3_600_000;
 /** Of a call's time, the most that its first worker gets. */
 const FIRST_SHARE_MAX = 0.75;
 const PAUSE_FIRST_MS = 5;
@@ -93,6 +95,7 @@ class Workers {
       const isSent = overloads === 0 || this.#addTokens(-1);
       if (isSent) {
         const sentMs = reads ? performance.now() : 0;
+        patienceMs = Math.min(patienceMs, PATIENCE_MAX_MS);
         /** @type {any} */
         let answer;
         if (!worker) ({ worker, failure: answer } = await host.reach(shift, deadline));

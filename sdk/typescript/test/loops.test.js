@@ -72,3 +72,56 @@ test("a loop goes on beside an acknowledgement that is stuck", async (t) => {
   }
   assert.ok(isAcknowledged);
 });
+
+/** Each receive gives one new event. @param {import("node:test").TestContext} t */
+async function endless(t) {
+  let receives = 0;
+  const acknowledged = new Set();
+  const client = await scripted(t, (verb, _, sent) => {
+    if (verb === "receive") return { events: [{ id: `${++receives}` }] };
+    for (const id of JSON.parse(sent).ids) acknowledged.add(id);
+    return { status: "committed" };
+  });
+  return { events: client.events("mail"), acknowledged };
+}
+
+test("one `for await` does not acknowledge the event that another has in hand", async (t) => {
+  const { events, acknowledged } = await endless(t);
+  const quick = [];
+  for await (const _ of events) {
+    for await (const { id } of events) if (quick.push(id) === 2) break;
+    break;
+  }
+  assert.deepEqual([...acknowledged], [quick[0]]);
+});
+
+test("a loop that is entered again goes on, and leaves the event that failed", async (t) => {
+  const { events, acknowledged } = await endless(t);
+  /** @type {string[]} */
+  const seen = [];
+  for (let round = 0; round < 2; round++) {
+    await assert.rejects(async () => {
+      for await (const { id } of events) if (seen.push(id) % 2 === 0) throw new RangeError();
+    }, RangeError);
+  }
+  assert.deepEqual([...acknowledged], [seen[0], seen[2]]);
+});
+
+test("a loop is not asked for an event before it has given the last", async (t) => {
+  const { events, acknowledged } = await endless(t);
+  const first = events.next();
+  await assert.rejects(events.next(), TypeError);
+  await first;
+  await events.return();
+  assert.equal(acknowledged.size, 0);
+});
+
+test("`return` ends every `for await` over the same events", async (t) => {
+  const { events, acknowledged } = await endless(t);
+  for await (const { id } of events) {
+    assert.equal(id, "1");
+    await events.return();
+  }
+  for await (const _ of events) assert.fail();
+  assert.equal(acknowledged.size, 0);
+});

@@ -141,7 +141,7 @@ public final class Client implements AutoCloseable {
 
   /** The twin of {@link #list}, on a thread of its own. */
   public CompletableFuture<Void> listAsync(Listing listing, Handler<Listing.Entry, ?> visit) {
-    return aside(() -> list(listing, visit));
+    return aside(visit, it -> list(listing, it));
   }
 
   /**
@@ -185,7 +185,7 @@ public final class Client implements AutoCloseable {
   /** The twin of {@link #watch}, on a thread of its own. */
   public <T> CompletableFuture<Void> watchAsync(
       String query, Object arguments, Class<T> result, Handler<T, ?> handler) {
-    return aside(() -> watch(query, arguments, result, handler));
+    return aside(handler, it -> watch(query, arguments, result, it));
   }
 
   /**
@@ -214,7 +214,7 @@ public final class Client implements AutoCloseable {
   /** The same, with these options. */
   public <T> CompletableFuture<Void> consumeAsync(
       String topic, Class<T> type, ReceiveOptions options, Handler<Event<T>, ?> handler) {
-    return aside(() -> consume(topic, type, options, handler));
+    return aside(handler, it -> consume(topic, type, options, it));
   }
 
   /** Leases some events. If there are none, it first waits for up to half a second. */
@@ -263,7 +263,7 @@ public final class Client implements AutoCloseable {
 
   /** The twin of {@link #changes}, on a thread of its own. */
   public CompletableFuture<Void> changesAsync(Feed feed, Handler<Feed.Line, ?> handler) {
-    return aside(() -> changes(feed, handler));
+    return aside(handler, it -> changes(feed, it));
   }
 
   /** Hands over each line of one key's history, oldest first. The timeout is for each page. */
@@ -293,7 +293,7 @@ public final class Client implements AutoCloseable {
 
   /** The twin of {@link #history}, on a thread of its own. */
   public CompletableFuture<Void> historyAsync(History history, Handler<History.Line, ?> handler) {
-    return aside(() -> history(history, handler));
+    return aside(handler, it -> history(history, it));
   }
 
   /** Closes the client's connections. A call that was in flight may end as unknown. */
@@ -392,18 +392,26 @@ public final class Client implements AutoCloseable {
     return future;
   }
 
-  private interface Loop {
-    void run() throws Exception;
+  private interface Loop<T> {
+    void run(Handler<T, Exception> handler) throws Exception;
   }
 
-  private static CompletableFuture<Void> aside(Loop loop) {
+  private static <T> CompletableFuture<Void> aside(Handler<T, ?> handler, Loop<T> loop) {
     CompletableFuture<Void> future = new CompletableFuture<>();
+    Handler<T, Exception> untilCancelled =
+        item -> {
+          handler.handle(item);
+          // The handler may have swallowed the interrupt, and left its work undone.
+          if (future.isDone()) {
+            throw new InterruptedException();
+          }
+        };
     Thread thread =
         Time.daemon(
             "loop",
             () -> {
               try {
-                loop.run();
+                loop.run(untilCancelled);
                 future.complete(null);
               } catch (Exception | Error e) {
                 future.completeExceptionally(e);

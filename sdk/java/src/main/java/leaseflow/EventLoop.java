@@ -76,11 +76,11 @@ final class EventLoop<T> {
           long given = 0;
           try {
             for (; !waiting.isEmpty() && ageMs() < waitMs; given++) {
-              if (Thread.interrupted()) {
-                throw new InterruptedException();
-              }
+              endIfInterrupted();
               Event<T> event = waiting.remove();
               handler.handle(event);
+              // A handler that is interrupted often sets the flag again and returns, unfinished.
+              endIfInterrupted();
               acks.pass(event);
             }
           } finally {
@@ -94,6 +94,12 @@ final class EventLoop<T> {
           waitMs = Math.min(Math.max(2 * tookMs + WORK_MS, EVENT_WAIT_MS_MIN), EVENT_WAIT_MS_MAX);
         }
       }
+    }
+  }
+
+  private static void endIfInterrupted() throws InterruptedException {
+    if (Thread.interrupted()) {
+      throw new InterruptedException();
     }
   }
 

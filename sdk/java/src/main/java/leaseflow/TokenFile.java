@@ -114,7 +114,17 @@ final class TokenFile {
       token = answer.body.get("token").asText();
       failure = null;
     } else {
-      failure = Answer.problem("refused", answer.code, answer.message);
+      // A refusal says nothing of what has replaced this JWT meanwhile.
+      String code = isReplaced(sent) ? "unavailable" : answer.code;
+      failure = Answer.problem("refused", code, answer.message);
+    }
+  }
+
+  private boolean isReplaced(String sent) {
+    try {
+      return !Files.readString(path).contains(sent);
+    } catch (IOException e) {
+      return false;
     }
   }
 }
