@@ -22,4 +22,4 @@ A follower and `get --at` get nothing that is dated later, and a history ends wi
 
 **Cost.** None for a run, which does not pass the router. Any other call reads two flags. While a lease has lapsed, deploys and new tokens are now refused too.
 
-**What is left.** A reader that does not follow, such as `mirror --once`, is given the cuts up to the last one once, with any lost payments, before it is refused. The claim's date is by the clock of the archive's server.
+**What is left.** A reader that does not follow is given the cuts up to the last one once, with any lost payments, before it is refused. An independent check of this fix found that `mirror --once` then looked fresh, so that now lists a page of keys first, which such a primary refuses (`a_mirror_that_runs_once_takes_nothing_from_a_primary_that_was_replaced`). The claim's date is by the clock of the archive's server.

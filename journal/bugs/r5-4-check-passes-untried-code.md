@@ -17,3 +17,5 @@ A model playing a payments team found it, on an idle cluster.
 The test of skipping used code that finds one more key at each try, which is now compared. It uses code whose key changes at each try instead.
 
 **Cost.** Compared code that follows a long chain of keys now holds its request up for a round trip at each link. The check needs a new frame between workers, so it is refused while one runs the last release.
+
+**An independent check of this fix** found two more ways to pass. A restarted worker served before it had loaded the trial, so it now loads both first (`a_worker_that_starts_during_a_trial_loads_it_before_it_serves`). And code that only ever threw passed if the current code threw too, so the check now wants a commit.

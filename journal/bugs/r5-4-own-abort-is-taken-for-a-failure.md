@@ -17,3 +17,5 @@ The compiler's own module for missing files ends a run by calling `abort`, and s
 **Cost.** None for a commit, which no longer has its answer's code compared.
 
 **What is left.** Metrics count aborts by their code. So a chosen `exception` still sets off the alert on failing workflows, and `failures` counts it among those that it leaves out.
+
+**The fix made a bug**, which an independent check of it found. Arguments that the current code refused, and that a trial's dated schema aborted, were `unknown` for as long as the trial lasted. That abort now stands (`a_trials_abort_of_arguments_stands_if_the_current_code_refuses_them_too`).

@@ -330,7 +330,8 @@ impl Client {
             (body.into(), may_be_repeated(&method, path), Instant::now() + self.timeout);
         let (pool, is_in_doubt) = (self.pool(), AtomicBool::new(false));
         let has_effects = has_effects(&method, path);
-        let may_resume = has_effects && (condition.is_some() || may_be_resumed(&method, path));
+        let may_resume = has_effects
+            && (conditions.into_iter().next().is_some() || may_be_resumed(&method, path));
         let ask_once = |endpoint| {
             let mut request = Endpoint::request(endpoint, method.clone(), path).body(body.clone());
             for (header, seen) in conditions {

@@ -21,7 +21,7 @@ pub(crate) enum Command {
         /// Print it as JSON.
         #[arg(long)]
         json: bool,
-        /// Exit with 1 after any failure, difference or skipped run, or if nothing has been tried.
+        /// Exit with 1 after any failure, difference or skipped run, or until a run of the new code commits.
         #[arg(long)]
         check: bool,
         #[command(flatten)]
@@ -120,8 +120,8 @@ fn judge(status: &TrialStatus) -> Result<()> {
         printable(&loading.join(", "))
     );
     ensure!(
-        findings.has_runs(),
-        "trial {number} has had no run yet; wait for some, or raise its share"
+        findings.has_commits(),
+        "trial {number} has had no run yet that commits; wait for some, or raise its share"
     );
     Ok(())
 }

@@ -67,6 +67,8 @@ pub(super) struct Trying<'a> {
     wants: Vec<Want>,
     /// Another copy of the request may be run by new code that takes its arguments.
     may_be_accepted: bool,
+    /// The current code refuses the arguments, which only an abort by the new code can settle.
+    is_refused_anyway: bool,
 }
 
 enum Step {
@@ -123,7 +125,14 @@ impl<'a> Trying<'a> {
             None => Step::New,
         };
         let may_be_accepted = is_in_share && !trial.compare && command.id().is_some();
-        Some(Box::new(Self { trial, step, tried, wants: Vec::new(), may_be_accepted }))
+        Some(Box::new(Self {
+            trial,
+            step,
+            tried,
+            wants: Vec::new(),
+            may_be_accepted,
+            is_refused_anyway: false,
+        }))
     }
 
     /// Takes one step. `None` if `transaction` is to be dropped, and the next step taken.
@@ -184,7 +193,8 @@ impl<'a> Trying<'a> {
         transaction: &Transaction<'_>,
         runner: &mut dyn Runner,
     ) -> Option<Result<Answer, Stop>> {
-        let has_failed = new.failure().is_some();
+        let stands = self.is_refused_anyway && new.fault == Some(Fault::Arguments);
+        let has_failed = new.failure().is_some() && !stands;
         if new.fault == Some(Fault::Limit) {
             // It is slow, so it must not be made again because a rehearsal has missed.
             self.fail(submission, &new, runner);
@@ -212,6 +222,13 @@ impl<'a> Trying<'a> {
         let [old_failure, new_failure] = [&old, &new].map(Attempt::failure);
         let [old_outcome, new_outcome] = [&old.answer, &new.answer].map(outcome_in);
         match new_failure {
+            _ if self.may_be_accepted
+                && new.fault == Some(Fault::Arguments)
+                && refusal_in(&old.answer).is_some() =>
+            {
+                self.is_refused_anyway = true;
+                None
+            }
             // Otherwise one client's bad arguments would stop any trial.
             Some((code, _)) if old_failure.is_some_and(|old| old.0 == code) => self.leave(
                 Verdict::Compared(new_outcome.filter(|_| self.trial.compare).cloned(), None),

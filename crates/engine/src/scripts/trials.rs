@@ -120,3 +120,13 @@ fn arguments_are_not_refused_while_a_trials_code_may_take_another_copy() {
     world.trial_code = None;
     assert!(!is_refused(&mut world));
 }
+
+#[test]
+fn a_trials_abort_of_arguments_stands_if_the_current_code_refuses_them_too() {
+    let mut world = on_trial("wary", false);
+    let ticket = world.submit(A, "picky", &[], Some("id"));
+    world.settle();
+    let outcome = Fault::Arguments.outcome("no".into());
+    assert_eq!(world.answer(ticket).unwrap().clone(), Answer::Decided { outcome, replayed: false });
+    assert_eq!(world.findings.failures(), 0);
+}

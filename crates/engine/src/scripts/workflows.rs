@@ -79,10 +79,7 @@ impl Runner for Workflows {
         let keys: Vec<String> = serde_json::from_slice(invocation.arguments).unwrap();
         let counts: Result<Vec<u64>, Stop> = match self.instead.unwrap_or(invocation.workflow) {
             _ if !self.are_deployed => return Ending::UnknownWorkflow,
-            "picky" => return Ending::Refused(Problem::new(Code::InvalidArguments, "no")),
-            "wary" => return Ending::Failed(Fault::Arguments, "no".into()),
-            "decline" => return Ending::Finished(Fault::Limit.outcome("over the cap".into())),
-            "throw" => return Ending::Failed(Fault::Exception, "no".into()),
+            name if let Some(ending) = bad_ending(name) => return ending,
             "add" | "add_query" => keys.iter().map(|key| add(transaction, key)).collect(),
             "read_and_add" => read(transaction, &keys[0])
                 .and_then(|_| keys[1..].iter().map(|key| add(transaction, key)).collect()),
@@ -342,6 +339,17 @@ fn chase(transaction: &mut dyn Transaction, list: &str) -> Result<u64, Stop> {
 fn lend(transaction: &mut dyn Transaction, key: &str) -> Result<Option<u64>, Stop> {
     transaction.set_expiring(key, "1".into(), Deadline::After { ttl_ms: TTL_MS })?;
     transaction.expires_at(key)
+}
+
+/// That of a workflow which touches no key.
+fn bad_ending(workflow: &str) -> Option<Ending> {
+    Some(match workflow {
+        "picky" => Ending::Refused(Problem::new(Code::InvalidArguments, "no")),
+        "wary" => Ending::Failed(Fault::Arguments, "no".into()),
+        "decline" => Ending::Finished(Fault::Limit.outcome("over the cap".into())),
+        "throw" => Ending::Failed(Fault::Exception, "no".into()),
+        _ => return None,
+    })
 }
 
 fn add_and_abort(transaction: &mut dyn Transaction, key: &str) -> Ending {

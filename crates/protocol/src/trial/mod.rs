@@ -220,9 +220,9 @@ impl Findings {
         self.workflows.values().map(|it| it.skipped).fold(0, u64::saturating_add)
     }
 
-    /// Whether the new code has made any run to its end.
-    pub fn has_runs(&self) -> bool {
-        self.workflows.values().any(|it| it.new != Endings::default())
+    /// Whether any run of the new code has committed, or would have.
+    pub fn has_commits(&self) -> bool {
+        self.workflows.values().any(|it| it.new.committed > 0)
     }
 
     /// Counts one run.

@@ -46,7 +46,7 @@ pub(crate) async fn follow(shell: Arc<Shell>) {
         let id = trial.map_or(view.deployment, |trial| trial.deployment);
         let loaded = match trial.cloned() {
             Some(trial) => serve_trial(&shell, trial).await.map(|()| tried = id),
-            None => serve(&shell, id).await,
+            None => serve(&shell, &view).await.map(|trial| tried = tried.max(trial)),
         };
         if let Err(reason) = loaded {
             tracing::error!("cannot serve deployment {}, and will try again: {reason}", id.0);
@@ -55,14 +55,21 @@ pub(crate) async fn follow(shell: Arc<Shell>) {
     }
 }
 
-async fn serve(shell: &Shell, id: DeploymentId) -> Result<(), String> {
-    let (log_console, traces) = (shell.config.log_console, shell.config.traces);
+/// Gives the number of the trial that it has loaded too, or 0.
+async fn serve(shell: &Arc<Shell>, view: &View) -> Result<DeploymentId, String> {
+    let (id, log_console, traces) =
+        (view.deployment, shell.config.log_console, shell.config.traces);
     let switch = move |it: &Sandboxes, bundle: &Bundle| it.switch(id, bundle, log_console, traces);
     let workflows = load(shell, id, switch).await?;
     tracing::info!("serving deployment {}: {}", id.0, workflows.join(", "));
+    // First, or a worker that has just started would make runs of its share that nobody counts.
+    let tried = match view.trial.as_deref() {
+        Some(trial) if serve_trial(shell, trial.clone()).await.is_ok() => trial.deployment,
+        _ => DeploymentId(0),
+    };
     shell.deployment.send_replace(Deployment { id, workflows });
     shell.tell_engine(Input::Deployed(id));
-    Ok(())
+    Ok(tried)
 }
 
 async fn serve_trial(shell: &Arc<Shell>, trial: Trial) -> Result<(), String> {

@@ -113,6 +113,10 @@ struct Broken(String);
 
 impl Mirror<'_> {
     async fn keep(&mut self) -> Result<()> {
+        if self.once {
+            // A replaced primary still gives its last cuts to a reader that does not follow, but lists nothing.
+            self.client.keys(&self.prefixes[0], "").await?;
+        }
         // The first load follows no cut, so no gap is recorded for it.
         let mut gap = self.tables.cursor.is_none().then(|| "its cursor was cleared".to_owned());
         loop {

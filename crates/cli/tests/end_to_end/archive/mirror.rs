@@ -256,3 +256,17 @@ async fn mirrors_behind_a_pooler_keep_to_their_own_tables_and_leave_no_setting_f
     let path: String = other.query_typed_one("show search_path", &[]).await.unwrap().get(0);
     assert_eq!(path, r#""$user", public"#);
 }
+
+#[tokio::test]
+async fn a_mirror_that_runs_once_takes_nothing_from_a_primary_that_was_replaced() {
+    let (lab, warehouse) = tokio::join!(Lab::archived(), Warehouse::new());
+    warehouse.catch_up(&lab, &[]).await.succeeds();
+    let cursor = warehouse.sql("select cursor from mirror.progress").await;
+    lab.pay().await;
+    std::fs::write(lab.place.path("archive/promoted"), "a standby").unwrap();
+    let readiness = async || lab.api.request(reqwest::Method::GET, "/readyz").send().await.ok();
+    eventually("the claim", async || readiness().await.filter(|it| it.status() == 503)).await;
+    let once = ["mirror", &warehouse.url(), "--once", "--timeout-ms=3000"];
+    assert_eq!(beside(&lab.api, &once).await.code, Some(1));
+    assert_eq!(warehouse.sql("select cursor from mirror.progress").await, cursor);
+}

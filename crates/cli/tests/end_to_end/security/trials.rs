@@ -280,10 +280,26 @@ async fn a_check_passes_only_a_trial_that_has_run_and_hears_of_the_very_last_run
     let source = module(r#"if (tx.id === "odd") cents += 1"#);
     team.deploy(&source, "--trial 100 --compare").succeeds();
     team.operate("trial status --check").fails_saying("no run yet");
+    // Both versions throw, which is neither a failure of the trial nor a sign that it works.
+    team.client.run_with_id("charge", "null", "thrown").await.ok();
+    team.operate("trial status --check").fails_saying("no run yet");
     for (id, differences) in [("usual", 0), ("odd", 1)] {
         charge(&team.client, id).await;
         let findings = team.client.current_trial().await.unwrap().trial.unwrap().findings;
         assert_eq!(findings.differences(), differences);
         assert_eq!(team.operate("trial status --check").code, Some(differences as i32));
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_worker_that_starts_during_a_trial_loads_it_before_it_serves() {
+    let team = Team::new(Secured::start().await).await;
+    let slow = "let spun = 0; for (let turn = 0; turn < 1e6; turn++) spun += turn;\n";
+    team.deploy(&(module("") + slow), "--trial 100 --compare").succeeds();
+    let workers = || team.test.cluster.nodes().iter().filter(|it| it.name.starts_with("worker"));
+    workers().for_each(|node| node.kill().unwrap());
+    let restart = join_all(workers().map(async |node| node.start().await.unwrap()));
+    tokio::join!(restart, charge(&team.client, "first"));
+    let findings = team.client.current_trial().await.unwrap().trial.unwrap().findings;
+    assert!(findings.has_commits(), "{findings:?}");
 }
