@@ -153,8 +153,8 @@ fn a_member_that_was_given_up_on_brings_back_no_child() {
     hand_over(&mut world, PARENT, CHILD, [0, 1, 2].into());
     write(&mut world, "given up", 9);
     world.kill(&[0, 1, 2]);
-    for node in 0..2 {
-        put_back(&world, node, images[node].clone());
+    for (node, image) in images.into_iter().enumerate().take(2) {
+        put_back(&world, node, image);
         world.start(node);
     }
     give_up_on(&mut world, 2);
