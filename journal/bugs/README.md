@@ -451,6 +451,7 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [A parent that went back to before a split lost later writes](r5-7-parent-goes-back-and-loses-later-writes.md)
 - [`stores replace` said that an only copy could go](r5-7-commands-give-up-an-only-copy.md)
 - [PostgreSQL's tables were checked once, and its standbys now and then](r5-7-unlogged-table-passes-under-running-workers.md)
+- [A timer that was set again for later ran at its first time](r5-7-timer-runs-at-its-first-time.md)
 - [A leader truncated committed entries of a forked log, before the fork was found](r3-forked-log-is-truncated.md)
 - [What these fixes cost](r3-what-the-fixes-cost.md)
 - [A query was refused, though another copy paid under its id](r3-query-refused-though-its-id-paid.md)

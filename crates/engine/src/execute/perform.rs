@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use leaseflow_protocol::id::{encode_date, is_placeholder, pinned};
+use leaseflow_protocol::id::{encode_date, is_placeholder, pinned, posted};
 use leaseflow_protocol::membership::View;
 use leaseflow_protocol::request::{Answer, Code, Operation, Outcome, Problem};
 use leaseflow_protocol::workflow::{Ending, Invocation, Runner, Stop};
@@ -39,10 +39,17 @@ fn date_ms(id: &Id, submission: &Submission, view: &View) -> u64 {
 }
 
 /// The answer for an id with no outcome, if it may have had one that is forgotten (rule 14).
-fn refuse_if_expired(command: &Command, has_placeholder: bool, window: IdWindow) -> Option<Answer> {
+fn refuse_if_expired(
+    command: &Command,
+    placeholder: Option<&[u8]>,
+    window: IdWindow,
+) -> Option<Answer> {
     // A placeholder is never forgotten, so a timer that finds its own has not run.
-    if has_placeholder && matches!(command, Command::Timer(..)) {
-        return None;
+    if let (Some(placeholder), Command::Timer(.., id)) = (placeholder, command) {
+        // The store lost this timer's placeholder, and its id now waits for another message.
+        let is_superseded = posted(placeholder).is_some_and(|it| Some(it.at_ms) > id.first_sent_ms);
+        let refusal = || Problem::new(Code::IdExpired, "this timer has been set again for later");
+        return is_superseded.then(refusal).map(Answer::Refused);
     }
     let id = command.dated_id().filter(|id| window.has_expired(id))?;
     let is_plain_lookup =
@@ -121,7 +128,7 @@ fn perform_as_named(
             }
             ControlFlow::Break(answer) => return Ok(answer),
         };
-    if let Some(refusal) = refuse_if_expired(command, stored.is_some(), view.id_window) {
+    if let Some(refusal) = refuse_if_expired(command, stored.as_deref(), view.id_window) {
         return Ok(refusal);
     }
     if is_query_with_id(command, runner) {

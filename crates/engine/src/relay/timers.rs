@@ -166,8 +166,8 @@ impl Queues {
                 if is_guarded(&timer)
                     && let Answer::Refused(Problem { code: Code::IdExpired, .. }) = &answer
                 {
-                    let why = "the store went back, and this timer is overdue by more than the id \
-                               window, so it may have run already; it is dropped";
+                    let why = "the store went back, and this timer has been set again for later, or \
+                               is overdue by more than the id window and may have run; it is dropped";
                     tracing::warn!(id = timer.id, workflow = timer.workflow, "{why}");
                     done.push((place, Key::id(&timer.id), 0));
                     continue;

@@ -6,10 +6,10 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 
 use leaseflow_machines::MemoryStore;
-use leaseflow_protocol::Tenure;
 use leaseflow_protocol::store::{
     Incarnation, Layout, MetaRequest, RecordRequest, Reply, Request, Traces,
 };
+use leaseflow_protocol::{Key, Tenure};
 
 use super::host::{Worker, finish, workers};
 use super::id_window::{LONG_AFTER_MS, set_a_window};
@@ -204,6 +204,38 @@ fn a_timer_that_is_set_again_runs_once_at_its_time_whether_or_not_it_was_lost() 
         check_queues(all);
         a.drain_queues();
         assert_eq!(a.commit("read", &["x"], None), [12], "lost {lost:b}");
+    }
+}
+
+#[test]
+fn a_lost_timer_that_is_set_again_for_later_does_not_run_at_its_first_time() {
+    const FIRST_MS: u64 = 10_000;
+    const LATER_MS: u64 = 30_000;
+    for lost in losses() {
+        let world = RefCell::new(new_world());
+        set_a_window(&mut world.borrow_mut());
+        let earlier = world.borrow().copy_of_store();
+        let ids = || (0..12).map(|id| id.to_string());
+        let set_all = |it: &Worker<'_>, at_ms| ids().for_each(|id| it.set_timer(at_ms, &id));
+        set_all(&workers(&world)[A], FIRST_MS);
+        world.borrow_mut().wait(200);
+
+        let world = RefCell::new(world.borrow().gone_back(earlier, lost));
+        let (mut store, layout) = (world.borrow().copy_of_store(), world.borrow().layout().clone());
+        let kept = ids().map(|id| Key::id(&id)).filter(|key| {
+            let read =
+                Request::Records(layout.shard_of(key), RecordRequest::Read(vec![key.clone()]));
+            matches!(store.apply(read, 0), Ok(Reply::Records(found)) if found[0].value.is_some())
+        });
+        let kept = kept.count() as u64;
+        let all @ [a, ..] = &workers(&world);
+        set_all(a, LATER_MS);
+        check_queues(all);
+        for (at_ms, count) in [(FIRST_MS, kept), (LATER_MS, 12)] {
+            a.pass(at_ms - a.unix_ms());
+            a.drain_queues();
+            assert_eq!(a.commit("read", &["x"], None), [count], "lost {lost:b}, at {at_ms}");
+        }
     }
 }
 

@@ -7,7 +7,7 @@
 //! an event that keeps coming back is tried alone, and then kept apart from newer ones. Each try
 //! costs its consumer a call, so they grow rarer.
 
-use leaseflow_protocol::id::{encode_date, is_pinned, split_date, unpinned};
+use leaseflow_protocol::id::{encode_date, is_pinned, is_placeholder, split_date, unpinned};
 use leaseflow_protocol::workflow::Stop;
 use leaseflow_protocol::{Key, Space};
 use serde::{Deserialize, Serialize};
@@ -231,7 +231,8 @@ pub(crate) fn remove(
 
 /// From now on the id's outcome is kept for a window, like any other.
 fn release_id(keys: &mut Transaction<'_>, timer: &Timer, date_ms: u64) -> Result<(), Stop> {
-    let stored = keys.read(Space::Id, &timer.id)?;
+    // A placeholder is that of a later message.
+    let stored = keys.read(Space::Id, &timer.id)?.filter(|it| !is_placeholder(it));
     if let Some((old_ms, outcome)) = stored.as_deref().and_then(split_date)
         && (is_pinned(old_ms) || old_ms < date_ms)
     {
