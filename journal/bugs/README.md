@@ -436,6 +436,17 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [Runs acted on deadlines by a time that was out of date](r3-07-runs-act-on-an-old-time.md)
 - [One machine's clock was believed by itself](r3-13-one-machines-clock.md)
 - [A standstill of a worker's clocks shortened lives, and showed keys late](r3-13-standstill-shortens-lives.md)
+- [With no fault, a store node's log fills its disk, and the node may never start again](r5-disks-log-rewrite-fills-the-disk.md). **Open.**
+- [A replica whose snapshot does not fit says that it is ready](r5-disks-replica-that-cannot-catch-up-is-ready.md). **Open.**
+- [Beside a hung disk, a node that every write needs fills with no write refused](r5-disks-no-write-is-refused-beside-a-hung-disk.md). **Open.**
+- [One wrong clock makes a restore give another time than was asked for](r5-dates-restore-goes-by-one-wrong-clock.md). **Open.**
+- [A promotion names a time that is later than the payments that it lost](r5-dates-promotion-names-a-time-after-its-losses.md). **Open.**
+- [After one boot with a fast clock, the archive hides its losses and prunes nothing](r5-dates-one-fast-boot-blinds-the-archive.md). **Open.**
+- [The feed's `--until` ends early at a leap of the store's clock](r5-dates-feed-ends-early-at-a-leap-of-the-clock.md). **Open.**
+- [One worker's fast clock ends a token at the others, and at that worker even once it is put right](r5-dates-one-fast-clock-ends-a-token-everywhere.md). **Open.**
+- [A promotion or a restore drops good tokens by one worker's fast clock](r5-dates-promotion-drops-tokens-by-one-fast-clock.md). **Open.**
+- [The audit log misdates the calls at a worker whose clock is slow](r5-dates-audit-hides-calls-at-a-slow-worker.md). **Open.**
+- [The feed loses the name of a token that came and went during an outage of the archive](r5-feed-caller-is-lost-in-an-outage-of-the-bucket.md). **Open.**
 - [A cut between two large zones stopped the third](r3-16-cut-between-large-zones.md)
 - [A burst of large writes took gigabytes](r3-16-burst-of-large-writes.md)
 - [Our own clients gave an old id a new time, and paid twice](r3-2-old-id-gets-a-new-time.md)
