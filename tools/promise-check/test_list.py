@@ -3,7 +3,7 @@
 import pytest
 
 from promise_check import own_tests, report, rows, runner
-from promise_check.parts import PARTS
+from promise_check.parts import PARTS, Part
 from promise_check.results import BROKEN, HELD, KNOWN_ISSUE, UNCLEAR, Result
 
 ROWS = rows.read()
@@ -59,3 +59,18 @@ def test_a_row_holds_only_if_every_check_ran_and_none_ever_failed(first, second,
 )
 def test_a_sabotage_must_be_caught_as_lost_commits(exit_code, last_line, verdict):
     assert runner.interpret(PARTS["sabotage:old-disks"], exit_code, last_line)[0] == verdict
+
+
+@pytest.mark.parametrize(
+    ("exit_code", "last_line", "verdict"),
+    [
+        (1, "BROKEN: 1 of 1 expectations", KNOWN_ISSUE),
+        (0, "held: 1 expectations", BROKEN),
+        (2, "COULD NOT TELL: AssertionError()", UNCLEAR),
+        (1, "ImportError: cannot import name", UNCLEAR),
+    ],
+)
+def test_a_known_issue_passes_only_while_its_bug_shows(
+    exit_code: int, last_line: str, verdict: str
+) -> None:
+    assert runner.interpret(Part([], is_known_issue=True), exit_code, last_line)[0] == verdict

@@ -4,7 +4,7 @@ import sys
 from typing import NamedTuple
 
 from .lab import PROGRAM
-from .probes.catalog import PROBES
+from .probes.catalog import KNOWN_ISSUES, PROBES
 
 
 class Part(NamedTuple):
@@ -14,6 +14,8 @@ class Part(NamedTuple):
     # It shows that a check is not blind, by breaking a promise on purpose. So it is sound only if
     # it fails, with a last line that this pattern finds.
     must_fail_with: str | None = None
+    # It shows an open bug. So it is expected to fail, and fails the run once it holds.
+    is_known_issue: bool = False
 
 
 def module(name, flags="", **rest):
@@ -61,6 +63,7 @@ PARTS = {
     "postgres:tokens": program("verify --postgres 1 --tls --seconds 60"),
     "postgres:deposed": program("verify --postgres 1 --faults depose-primary"),
     **{f"probe:{name}": module("probes", name) for name in PROBES},
+    **{f"known:{name}": module("probes", name, is_known_issue=True) for name in KNOWN_ISSUES},
     "bench:paused-owner": module("bench", "paused-owner"),
     "bench:storms": module("bench", "storm storm-flood"),
 }

@@ -11,7 +11,7 @@ from pathlib import Path
 from . import own_tests, results
 from .lab import SCRATCH_VARIABLE
 from .parts import PARTS
-from .results import BROKEN, HELD, UNCLEAR, Result
+from .results import BROKEN, HELD, KNOWN_ISSUE, UNCLEAR, Result
 
 # The shell stays as the first process, to reap the nodes that `cluster up` leaves behind.
 ISOLATE = [
@@ -29,6 +29,11 @@ def interpret(part, exit_code, last_line):
     """Gives the verdict, and what was seen."""
     verdict = {0: HELD, 1: BROKEN}.get(exit_code, UNCLEAR)
     seen = re.sub(r"^(held|BROKEN|COULD NOT TELL): ", "", last_line)
+    if part.is_known_issue and verdict == HELD:
+        return BROKEN, f"its known issue no longer shows; if that is fixed, make it a probe: {seen}"
+    if part.is_known_issue and verdict == BROKEN:
+        # Python also exits with 1 if the part cannot even be loaded.
+        return KNOWN_ISSUE if last_line.startswith("BROKEN: ") else UNCLEAR, seen
     if not part.must_fail_with or verdict == UNCLEAR:
         return verdict, seen
     if verdict == BROKEN and re.search(part.must_fail_with, seen):
@@ -56,7 +61,7 @@ def run_part(name, flags, commit):
     seconds = round(time.monotonic() - began)
     results.save(Result(name, verdict, commit, seen, " ".join(flags), seconds))
     print(f"{name}: {verdict}, in {seconds} s: {seen:.400}")
-    if verdict == HELD and not os.environ.get("KEEP"):
+    if verdict in (HELD, KNOWN_ISSUE) and not os.environ.get("KEEP"):
         shutil.rmtree(scratch, ignore_errors=True)
     else:
         print(f"    its output is in {log}, and the nodes' logs are in {scratch}")

@@ -15,7 +15,7 @@ import subprocess
 import threading
 from pathlib import Path
 
-from ..lab import PROGRAM, SCRATCH, cli, peak_mib, shell, until
+from ..lab import PROGRAM, SCRATCH, cli, format_disk, mount_disk, peak_mib, shell, until
 from .findings import HEALTHY_DATA, problem
 
 MEMORY = Path("/dev/shm")
@@ -51,8 +51,7 @@ class Node:
         self.plug_in()
         if role == "store":
             self.disk.mkdir()
-            lazily = "-Elazy_itable_init,lazy_journal_init"
-            shell("mkfs.ext4", "-q", "-m0", lazily, self.image, DISK_SIZE)
+            format_disk(self.image, DISK_SIZE)
             self.mount()
         if site.options.tls:
             cli("certs", "issue", f"{self.name}={self.ip}")
@@ -73,7 +72,7 @@ class Node:
         shell(*self.enter_network, "ip", "-batch", "-", input=inside)
 
     def mount(self):
-        shell("mount", "-o", "loop,discard,noinit_itable", self.image, self.disk)
+        mount_disk(self.image, self.disk)
 
     def command(self):
         options = self.site.options

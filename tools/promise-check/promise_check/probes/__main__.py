@@ -4,7 +4,7 @@ import sys
 import traceback
 
 from ..lab import Broken, conclude
-from .catalog import PROBES
+from .catalog import KNOWN_ISSUES, PROBES
 from .expecting import failed, held
 
 
@@ -23,4 +23,4 @@ def check(probe):
 
 
 if __name__ == "__main__":
-    conclude(lambda: check(PROBES[sys.argv[1]]))
+    conclude(lambda: check((PROBES | KNOWN_ISSUES)[sys.argv[1]]))

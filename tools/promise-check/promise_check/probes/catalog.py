@@ -1,6 +1,20 @@
-"""Every probe, by the name that follows `probe:`."""
+"""Every probe, by the name that follows `probe:` or `known:`."""
 
-from . import bounds, bulk, events, inputs, operations, outcomes, sdks, security, times, upgrades
+from . import (
+    bounds,
+    bulk,
+    callers,
+    dates,
+    disks,
+    events,
+    inputs,
+    operations,
+    outcomes,
+    sdks,
+    security,
+    times,
+    upgrades,
+)
 
 PROBES = {
     probe.__name__.replace("_", "-"): probe
@@ -16,5 +30,16 @@ PROBES = {
         *[times.failovers, times.slow_follower, times.frozen_watch, times.cuts, times.revocations],
         *[sdks.sdks, sdks.routes],
         *[upgrades.formats, upgrades.old_backup],
+    ]
+}
+
+# Each shows an open bug. Once that is fixed, move it to PROBES.
+KNOWN_ISSUES = {
+    probe.__name__.replace("_", "-"): probe
+    for probe in [
+        *[disks.log_rewrite, disks.snapshot_does_not_fit, disks.beside_a_hung_disk],
+        *[dates.restore_by_a_wrong_clock, dates.promotion_time, dates.fast_boot, dates.feed_until],
+        *[dates.token_ends_early, dates.promotion_drops_tokens, dates.audit_dates],
+        callers.caller_in_an_outage,
     ]
 }

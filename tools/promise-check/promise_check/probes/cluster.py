@@ -66,11 +66,11 @@ def kill(*nodes):
     until(lambda: not any(node.is_alive() for node in nodes), 10)
 
 
-def start(*nodes, env=None):
+def start(*nodes, env=None, **options):
     for node in nodes:
         with open(node.log_file, "a") as log:
             process = subprocess.Popen(
-                node.command, stdout=log, stderr=log, env=os.environ | (env or {})
+                node.command, stdout=log, stderr=log, env=os.environ | (env or {}), **options
             )
         threading.Thread(target=process.wait, daemon=True).start()
         node.pid = process.pid
