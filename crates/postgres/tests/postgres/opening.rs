@@ -12,7 +12,7 @@ use leaseflow_protocol::Tenure;
 use leaseflow_protocol::expiry::sheltered;
 use leaseflow_protocol::store::{MetaRequest, Request, Store};
 
-use crate::going_back::{dump, restore, worker_config};
+use crate::going_back::{as_worker, dump, restore, worker_config};
 use crate::servers::{Servers, append, claim, connect, create, open, until};
 
 const ALL_VALUES: &str =
@@ -220,15 +220,22 @@ async fn an_unlogged_table_is_refused() {
 #[tokio::test]
 async fn no_call_is_answered_while_any_table_is_unlogged_or_emptied() {
     let servers = Servers::start().await;
-    let (store, primary) = (servers.connected(&append(1)).await, servers.primary());
+    let (primary, url) = (servers.primary(), servers.shard().url());
+    let mut store = as_worker(&[&url]).await;
     let list = "select string_agg(tablename, ' ') from pg_tables where schemaname = 'leaseflow'";
     for table in primary.sql(list).await.unwrap().unwrap().split(' ') {
+        insist(&store, append(1)).await;
         primary.sql(&format!("alter table leaseflow.{table} set unlogged")).await.unwrap();
         let refusal = store.call(append(1)).await.expect_err(table).0;
-        assert!(refusal.contains(&format!("leaseflow.{table} set logged")), "{refusal}");
+        // To rewrite that table ends the shard's life, which is noticed first.
+        let is_named = refusal.contains(&format!("leaseflow.{table} set logged"));
+        assert!(is_named || table == "shard", "{refusal}");
         primary.sql(&format!("alter table leaseflow.{table} set logged")).await.unwrap();
-        insist(&store, append(1)).await;
+        if table == "shard" {
+            store = as_worker(&[&url]).await;
+        }
     }
+    insist(&store, append(1)).await;
     primary.sql("truncate leaseflow.records").await.unwrap();
     let refusal = store.call(append(2)).await.unwrap_err().0;
     assert!(refusal.contains("has not been loaded"), "{refusal}");
