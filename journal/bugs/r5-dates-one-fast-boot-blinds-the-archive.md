@@ -11,4 +11,4 @@ With no loss, nothing is pruned any more: an archive with `--keep 6s` had 42.5 s
 
 **The proposed fix**, which nobody has tried. Let a flaw in the latest stretch end the timeline, whatever its dates. Cap a gap's `to_ms` once later cuts are dated before it. In `first_kept`, take the last base that is old enough.
 
-`tools/promise-check/run known:fast-boot` shows it, and is expected to fail.
+`tools/promise-check/run known:fast-boot` shows the hidden loss, and `known:fast-boot-pruning` the cuts that stay. Both are expected to fail.

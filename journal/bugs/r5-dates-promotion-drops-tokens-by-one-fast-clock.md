@@ -10,4 +10,4 @@ The promotion exits with 0, and the token is gone for good at every worker. So i
 
 **The proposed fix**, which nobody has tried. Take the earlier of the worker's and the store's clock, as `drop_expired` does.
 
-`tools/promise-check/run known:promotion-drops-tokens` shows it, and is expected to fail.
+`tools/promise-check/run known:promotion-drops-tokens` shows it for a promotion, and is expected to fail.

@@ -10,4 +10,4 @@ The archive's page does say that cuts are dated by the store's clock, but the fa
 
 **The proposed fix**, which nobody has tried. Clamp the date to the workers' two medians whenever most hosts disagree with the store, and fail `status --check` meanwhile. The state is replicated, so that needs a new cluster version.
 
-`tools/promise-check/run known:restore-by-a-wrong-clock` shows it, and is expected to fail.
+`tools/promise-check/run known:restore-by-a-wrong-clock` shows it with the clock ahead, and is expected to fail.

@@ -38,7 +38,8 @@ KNOWN_ISSUES = {
     probe.__name__.replace("_", "-"): probe
     for probe in [
         *[disks.log_rewrite, disks.snapshot_does_not_fit, disks.beside_a_hung_disk],
-        *[dates.restore_by_a_wrong_clock, dates.promotion_time, dates.fast_boot, dates.feed_until],
+        *[dates.restore_by_a_wrong_clock, dates.promotion_time, dates.feed_until],
+        *[dates.fast_boot, dates.fast_boot_pruning],
         *[dates.token_ends_early, dates.promotion_drops_tokens, dates.audit_dates],
         callers.caller_in_an_outage,
     ]

@@ -62,16 +62,30 @@ def promotion_time() -> None:
     expect("no lost payment was sent 10 s before a promotion's time", late_s < 10, late_s)
 
 
-def fast_boot() -> None:
-    """The store boots a day ahead, and is put right. Later the archive loses a segment."""
+def after_a_fast_boot(*archive_flags: str) -> Cluster:
+    """A cluster with an archive, whose store has booted a day ahead and been put right."""
     cluster, clock = with_a_clock_for_postgres(workers=2)
-    cluster.cli("archive", "start", ARCHIVE)
+    cluster.cli("archive", "start", ARCHIVE, *archive_flags)
     time.sleep(2)
     clock.set(24 * HOUR_S)
     restart_postgres(cluster, clock)
     assert until(lambda: any(gap["toMs"] for gap in status(cluster)["gaps"]), 60), "no new base"
     clock.set(0)
     time.sleep(5)
+    return cluster
+
+
+def fast_boot_pruning() -> None:
+    """An archive that keeps 6 s runs on for 30 s, at two cuts a second."""
+    pay(after_a_fast_boot("--keep", "6s"), 60, pause_s=0.5)
+    cuts = len(list(FOLDER.glob("timelines/*/cuts/*/*")))
+    assert cuts, "no cut was found"
+    expect("cuts that no restore needs are deleted", cuts <= 50, f"{cuts} cuts")
+
+
+def fast_boot() -> None:
+    """The archive then loses a segment."""
+    cluster = after_a_fast_boot()
     pay(cluster, 10, pause_s=0.2)
 
     def is_whole() -> bool:
