@@ -3,12 +3,15 @@
 //! A route that is not named here is refused, so forgetting one misleads nobody.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::{MatchedPath, Request, State};
 use axum::http::Method;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use leaseflow_protocol::batch;
+use leaseflow_protocol::limits::TIMEOUT_MS_DEFAULT;
+use tokio::time::timeout;
 
 use super::spelling::Failure;
 use crate::shell::Shell;
@@ -18,15 +21,22 @@ pub(super) async fn gate(
     request: Request,
     next: Next,
 ) -> Response {
-    let route = request.extensions().get::<MatchedPath>();
-    match shell.check_is_not_replaced() {
-        Err(problem)
-            if route.is_some_and(|it| !outlasts(&shell, request.method(), it.as_str())) =>
-        {
-            Failure::Refused(problem).into_response()
+    let (route, method) = (request.extensions().get::<MatchedPath>(), request.method());
+    let is_barred = || {
+        shell.check_is_not_replaced().is_err()
+            && route.is_some_and(|it| !outlasts(&shell, method, it.as_str()))
+    };
+    if is_barred() {
+        // A worker that has just started or woken has no lease until its next look, as runs know.
+        let given = request.headers().get("leaseflow-timeout-ms");
+        let timeout_ms =
+            given.and_then(|it| it.to_str().ok()?.parse().ok()).unwrap_or(TIMEOUT_MS_DEFAULT);
+        timeout(Duration::from_millis(timeout_ms.into()), shell.looks.until_looked()).await.ok();
+        if let Some(problem) = shell.check_is_not_replaced().err().filter(|_| is_barred()) {
+            return Failure::Refused(problem).into_response();
         }
-        _ => next.run(request).await,
     }
+    next.run(request).await
 }
 
 fn outlasts(shell: &Shell, method: &Method, route: &str) -> bool {

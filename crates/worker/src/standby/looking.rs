@@ -88,6 +88,13 @@ impl Looks {
         }
     }
 
+    /// Waits for the look that a start or a freeze calls for, unless that is given up on.
+    pub(crate) async fn until_looked(&self) {
+        while self.service(None) == Service::Waiting {
+            sleep(START_POLL_INTERVAL).await;
+        }
+    }
+
     pub(super) async fn until_claimed(&self) {
         self.is_claimed.subscribe().wait_for(|it| *it).await.ok();
     }
@@ -119,14 +126,9 @@ pub(crate) async fn before_serving(shell: &Shell, store: &dyn Store, place: Plac
     if shell.looks.place.lock().replace(place).is_none_or(|before| before.url != url) {
         shell.looks.lookout.lock().handle_start(steady_ms());
     }
-    let wait = async {
-        while shell.looks.service(None) == Service::Waiting {
-            sleep(START_POLL_INTERVAL).await;
-        }
-    };
     tokio::select! {
         () = every(shell, TICK_MS, || look(shell)) => {}
-        () = wait => {}
+        () = shell.looks.until_looked() => {}
     }
     if shell.looks.is_claimed() {
         tell_of_claim(&shell.looks, store).await;

@@ -134,7 +134,7 @@ async fn start_gated(picks: fn(&Request) -> bool) -> (Node, watch::Sender<Gate>)
 
 async fn shows_hold(node: &Node, path: &str) -> bool {
     let reply = node.get(path).await;
-    assert_eq!(reply.status, 200);
+    assert_eq!(reply.status, 200, "{path}: {}", reply.text);
     reply.text.contains("hold")
 }
 
