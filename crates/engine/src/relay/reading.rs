@@ -210,9 +210,14 @@ impl Reading {
         self.store_time(self.when).earliest.passed_ms(self.when.wall_ms)
     }
 
-    /// The last that may have, if the clocks disagree.
+    /// The last that may have, if the clocks disagree. A slow store parts the bounds too, by this
+    /// reading's round trip and by that of the workers' word, and that is no disagreement.
     pub(super) fn doubtful_ms(self) -> Option<u64> {
-        self.doubted_ms.map(|_| if self.is_known { self.latest_ms } else { DEADLINE_MS_MAX })
+        if !self.is_known {
+            return Some(DEADLINE_MS_MAX);
+        }
+        let slack_ms = CLOCK_TOLERANCE_MS + 2 * self.round_trip_ms;
+        (self.latest_ms - self.earliest_ms > slack_ms).then_some(self.latest_ms)
     }
 
     /// One that will prove to have passed too, unless some workers are heard to deny it.

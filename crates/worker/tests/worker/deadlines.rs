@@ -289,11 +289,11 @@ async fn no_listing_or_export_shows_a_key_whose_deadline_is_between_the_bounds()
         };
         assert!(answer.await.is_err(), "{path}");
     };
-    join_all(["/v1/keys?", "/v1/export?", "/v1/export?share=1/1&"].map(async |path| {
+    // In turn, since a snapshot that may be shared stays open for a while, and holds up any other.
+    for path in ["/v1/keys?", "/v1/export?", "/v1/export?share=1/1&"] {
         assert_is_refused(&format!("{path}prefix=hold")).await;
         assert!(shows_hold(&node, &format!("{path}prefix=hold-lasting")).await);
-    }))
-    .await;
+    }
 }
 
 /// The caller's clock is this worker's, and the store's is a week behind both.

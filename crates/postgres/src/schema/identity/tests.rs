@@ -121,7 +121,7 @@ fn the_first_tables_and_the_meta_shards_rules_in_each_version_never_change() {
         (24, "6d6d7f8946c027d9"),
         (25, "7125af582aea54b2"),
         (26, "270f2ba4ccca84b5"),
-        (27, "270f2ba4ccca84b5"),
+        (27, "209cf0f0db6ae5bf"),
     ];
     assert_eq!(ClusterVersion(digests[digests.len() - 1].0), ClusterVersion::NEWEST);
     assert_eq!(

@@ -82,8 +82,8 @@ impl<'a> UsualCall<'a> {
                 set_once(&mut call.first_sent_ms, number(text)?)?;
             } else if is("leaseflow-timeout-ms") {
                 set_once(&mut call.timeout_ms, number(text)?)?;
-            } else if is("accept") && text.contains("target=") {
-                // Only the general server checks that against the path.
+            } else if is("accept") && (text.contains("target=") || text.contains("cluster=")) {
+                // Only the general server checks those against the path and this cluster.
                 return None;
             } else if DESCRIPTIVE.into_iter().any(is) {
                 call.descriptive.push((name, text));
