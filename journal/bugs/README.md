@@ -501,4 +501,5 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [After a promotion, readers stayed on the old primary, and looked healthy](r5-3-readers-stay-on-the-old-primary.md)
 - [A mirror logged half transactions, and behind a pooler wrote in another's tables](r5-3-mirror-logs-halves-and-strays.md)
 - [Two commands took an id in quotes for another id](r5-quoted-id-in-commands.md)
+- [What the fixes of the archive and of clocks broke, or left](r5-2-5-left-by-the-fixes.md)
 - [The feed gave nothing for a time that was no longer kept](r3-feed-until-a-pruned-time.md)

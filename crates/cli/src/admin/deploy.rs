@@ -8,6 +8,7 @@ use anyhow::Result;
 use leaseflow_client::{DeployOptions, Deployed};
 use leaseflow_protocol::membership::DeploymentId;
 use leaseflow_protocol::trial::{STOP_AFTER_DEFAULT, Trial, TrialOptions};
+use leaseflow_protocol::version::ClusterVersion;
 use leaseflow_runtime::compile;
 
 use super::trial;
@@ -67,9 +68,14 @@ impl Note {
 }
 
 pub(crate) async fn run(args: Args) -> Result<()> {
-    let bundle = compile(&args.file)?.marked_for_version_26();
-    let (code, options) = (bundle.encode().to_vec(), args.note.options(args.guards.allow_removing));
+    let bundle = compile(&args.file)?;
     let client = args.remote.connect().await?;
+    // As the worker will store it, so that a deploy which is in doubt can know its own by the digest.
+    let bundle = match client.view().await?.version >= ClusterVersion::MODULE_STATE {
+        true => bundle.marked_as_new(),
+        false => bundle.marked_for_version_26(),
+    };
+    let (code, options) = (bundle.encode().to_vec(), args.note.options(args.guards.allow_removing));
     let replaces = args.guards.replaces.map(DeploymentId);
     if let Some(percent) = args.trial {
         let DeployOptions { allow_removing, author, message, .. } = options;

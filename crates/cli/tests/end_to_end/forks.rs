@@ -161,16 +161,16 @@ async fn the_history_of_a_stopped_node_can_be_kept_after_it_is_replaced_and_the_
     .await;
     // A node may not have opened every replica when it is first told, and any group may be the last.
     for key in (0..30).map(|number| format!("key-{number}")) {
-        eventually("the worker to answer", async || {
+        let status = eventually("the worker to answer", async || {
             let asked = lab.test.worker(0).request(Method::GET, &format!("/v1/keys/{key}"));
             let answer = asked.timeout(Duration::from_secs(2)).send().await.ok();
-            let is_answered = answer.is_some_and(|it| [200, 404].contains(&it.status().as_u16()));
-            if !is_answered {
+            let status = answer.map(|it| it.status().as_u16()).filter(|it| [200, 404].contains(it));
+            if status.is_none() {
                 lab.command("go-on-without 1 --accept-data-loss");
             }
-            is_answered.then_some(())
-        })
-        .await;
+            status
+        });
+        assert_eq!(status.await, 200, "{key} is lost");
     }
     lab.assert_has(0..30).await;
     lab.command("stores spread --record-groups 12").succeeds();

@@ -227,3 +227,20 @@ impl Reading {
         self.held_back.filter(is_recent).map(|it| it.from_ms)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slow_store_is_not_taken_for_clocks_that_disagree() {
+        let doubtful_ms = |own_ms: u64| {
+            let workers_ms = Some([own_ms - 150; 2]);
+            let clocks = Clocks { unix_ms: 100_000, workers_ms, ..Clocks::default() };
+            let when = OwnClocks { wall_ms: own_ms, steady_ms: 0 };
+            Reading::new(clocks, own_ms, (when, 150), None).doubtful_ms()
+        };
+        assert_eq!(doubtful_ms(100_150), None);
+        assert!(doubtful_ms(160_000).is_some());
+    }
+}

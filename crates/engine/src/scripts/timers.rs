@@ -435,15 +435,18 @@ fn a_timer_does_not_wait_for_the_clock_of_a_slow_worker_that_is_outvoted() {
     slow.pass(60_000);
     slow.clock_error_ms.set(-50_000);
     // It takes the others' word once they have disagreed with it for longer than an outage explains.
-    [&b, &c].into_iter().for_each(|right| finish(right.queues.read_time(right)));
-    finish(slow.queues.expired(&slow));
-    slow.schedule(b.unix_ms() + 1000, "");
-    for (wait_ms, count) in [(0, 0), (1000, 1)] {
-        slow.pass(wait_ms);
+    let testify = || {
         for right in [&b, &c] {
             right.observe();
             finish(right.queues.read_time(right));
         }
+    };
+    testify();
+    finish(slow.queues.expired(&slow));
+    slow.schedule(b.unix_ms() + 1000, "");
+    for (wait_ms, count) in [(0, 0), (1000, 1)] {
+        slow.pass(wait_ms);
+        testify();
         slow.run_due_timers();
         assert_eq!(slow.count(), count);
     }
