@@ -441,8 +441,11 @@ fn a_timer_does_not_wait_for_the_clock_of_a_slow_worker_that_is_outvoted() {
             finish(right.queues.read_time(right));
         }
     };
-    testify();
-    finish(slow.queues.expired(&slow));
+    for _ in 0..6 {
+        slow.pass(400);
+        testify();
+        finish(slow.queues.read_time(&slow));
+    }
     slow.schedule(b.unix_ms() + 1000, "");
     for (wait_ms, count) in [(0, 0), (1000, 1)] {
         slow.pass(wait_ms);
