@@ -150,10 +150,14 @@ async fn a_split_counter_is_exported_and_imported_as_one_number() {
     let test = TestCluster::start().await;
     let (key, mut total) = ("k".repeat(512), 0);
     let mut collect_everywhere = async || {
-        let mut is_split = false;
-        for number in (0..3).cycle().take(30) {
+        // Together, since only a key that is used often is split.
+        let collect = async |number| {
             test.worker(number).run("collect", json!({"key": key, "amount": 7})).await.result();
-            total += 7;
+        };
+        futures::future::join_all((0..3).cycle().take(30).map(collect)).await;
+        total += 30 * 7;
+        let mut is_split = false;
+        for number in 0..3 {
             let metrics = test.worker(number).request(Method::GET, "/metrics").send().await;
             let metrics = metrics.unwrap().text().await.unwrap();
             is_split |= metrics.lines().any(|line| line.ends_with("splits_total 1"));

@@ -444,6 +444,7 @@ fn a_timer_does_not_wait_for_the_clock_of_a_slow_worker_that_is_outvoted() {
     for _ in 0..6 {
         slow.pass(400);
         testify();
+        slow.observe();
         finish(slow.queues.read_time(&slow));
     }
     slow.schedule(b.unix_ms() + 1000, "");
