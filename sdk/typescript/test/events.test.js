@@ -120,10 +120,11 @@ test("a timer later than the id window runs once, unless it was cancelled", pati
   const atMs = Date.now() + 4000;
   const later = (/** @type {string} */ key, /** @type {string | undefined} */ id) =>
     before.run("later", { name: "increment", args: { keys: [key] }, options: { atMs, id } });
-  for (const id of [await later("never", undefined), await later("never", "named")]) {
+  const cancelled = await later("never", undefined);
+  for (const id of [cancelled, await later("never", "named")]) {
     await before.cancel(id);
   }
-  await Promise.all([later("late", undefined), later("late", "kept")]);
+  const [madeUp] = await Promise.all([later("late", undefined), later("late", "kept")]);
   await old.operate("id-window", "1s", "--yes");
   const file = join(old.dir, "backup");
   await old.operate("backup", file);
@@ -134,8 +135,11 @@ test("a timer later than the id window runs once, unless it was cancelled", pati
 
   const client = new Client({ urls: fresh.urls, timeoutMs: PATIENCE_MS });
   await eventually(async () => (await client.get("late")) >= 2);
-  // They have left the queue once their ids are forgotten.
-  await eventually(async () => !(await client.outcome("kept")) && !(await client.outcome("named")));
+  // They have left the queue once the ids that were made up are forgotten. Chosen ones are kept.
+  await eventually(
+    async () => !(await client.outcome(madeUp)) && !(await client.outcome(cancelled)),
+  );
+  assert.ok((await client.outcome("kept")) && (await client.outcome("named")));
   assert.deepEqual([await client.get("late"), await client.get("never")], [2, undefined]);
 });
 
