@@ -89,6 +89,7 @@ Older entries use older words, which [one entry](words.md) translates.
 - [What changed in the builds up to `bb3b0a76`](earlier-changes.md)
 - [The latest check of every promise](promise-results.md)
 - [Three independent checks of `4ff888ae`](independent-checks.md): what they found, what held, and the leads that are left
+- [The test suites run side by side](suites-side-by-side.md)
 
 **The worker**
 

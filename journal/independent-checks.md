@@ -86,3 +86,38 @@ None is confirmed as a bug.
 - A Java handler that swallows an interrupt outlives `consumeAsync(...).cancel`.
 - A mirror's load never ends if it takes longer than its JWT lives.
 - The first history waits for a write of `index-wanted`, so it may time out if the bucket's writes hang.
+
+## The checks of the fixes
+
+Six more models each read a batch of fixes, and tried it on real processes for about 25 minutes. They also read each test that had changed.
+
+| Fixes of | Finds | Of those, made or worsened by the fix | Where they are recorded |
+|---|---|---|---|
+| Trials, a replaced primary and the mirror | 4 | 1 | [Aborts](bugs/r5-4-own-abort-is-taken-for-a-failure.md), [the check](bugs/r5-4-check-passes-untried-code.md), [the old primary](bugs/r5-3-readers-stay-on-the-old-primary.md) |
+| The archive | 2 | 1 | [What they left](bugs/r5-2-5-left-by-the-fixes.md) |
+| Clocks | 4 | 3 | The same |
+| The store | 2 | 0 | The `r5-7` entries in [the bugs](bugs/README.md) |
+| Clients | 7 | 1 | The `r5-1` entries |
+| State in a module | 5 | 3 | The `r5-8` entries |
+
+Nobody has checked the fixes of those finds, nor the chart's.
+
+They judged these changed tests to be weaker, and those have not been put back:
+
+- `a_later_base_that_is_dated_behind…` gained two cuts, since a last cut whose date leaps is now refused.
+- `only_runs_with_deadlines_wait…` no longer demands that a long life does not wait. P70 and P325 gave that up, to keep a pause from shortening such a life.
+- `the_workers_of_one_host…` groups by boot id, and no longer by address.
+- Two tests of rehearsals run only under version 26's rules.
+- The power-cut check has two threads in only a third of its runs, and `each_does_every_key_once…` allows more time.
+
+## What the fixes cost
+
+`4ff888ae` and the merged fixes ran alternately on 32 quiet cores, three times each, with the books read. CPU is in µs for each settle, of workers and store together.
+
+| Run | CPU before | CPU after | p99 before, ms | p99 after |
+|---|---|---|---|---|
+| `bench steady --tls --archive --scale 0.1 --rate 100000 --seconds 60` | 119, 122, 124 | 120, 120, 119 | 8.1, 41.0, 9.3 | 8.0, 8.3, 8.1 |
+| `bench steady --tls --postgres 1 --scale 0.02 --rate 10000 --seconds 15` | 1309, 1294, 1292 | 1564, 1579, 1614 | 16.6, 15.6, 15.9 | 17.9, 18.8, 19.5 |
+
+So our own store costs the same, and PostgreSQL 22% more. The likely cause is the check of its tables and standbys in each call, which was not measured by itself.
+A burst of large writes ran at 11,000 to 12,000 a second and made a gap each time. It is now paced to 1,200 to 1,400 a second, and made none in two runs. Whether the bucket could take more is not known.
