@@ -34,7 +34,7 @@ A refusal costs a line of code, and an abort costs a payment, so the last column
 |---|---|
 | Among variables that are as near, the first by name is the holder | The heap's order decided, and that differs between the load that accepts a deployment and those that serve it. An allowance could have passed the deploy and covered nothing. |
 | `main.ts#*` covers that file's state, and no longer its workflows | It also hid the counters of other files and of packages. |
-| A run that calls `abort` is checked too | A count of wrong guesses changes only in such runs. |
+| A run that calls `abort` or throws is checked too | A count of wrong guesses changes only in such runs. |
 | Lazy prototypes and built-in objects are made at load | A change to one that the run had made was invisible. |
 | A URL that the top level made is read once at load | Its first `searchParams` was a change by own code. |
 | Foresight follows `bind`, `super`, rest arguments and proxies, and calls every own function that a package can reach | A memo in a schema's check deployed, and then aborted. |
@@ -63,13 +63,15 @@ The prototype was measured on a busy machine, in µs of CPU for an interpreted r
 | With a caught error | 39 | 7 |
 | With zod's `parse`, which is repeated to find the writer | 47 | 58 |
 
-Loading zod took about 4 ms more. A bundle with no packages keeps no log of its calls. A run that calls `abort` now has its hot pages compared too, and is repeated once if a package changed something. A deploy at version 26 loads its code twice.
+Loading zod took about 4 ms more. A bundle with no packages keeps no log of its calls. A run that calls `abort` or throws now has its hot pages compared too, and is repeated once if a package changed something. A deploy at version 26 loads its code twice.
 
 ## What is left
 
 - State that only a package writes is found only if it counts. `once(makeTable)` and `once(payBonus)` make the same writes.
 - A pattern's `lastIndex` is never a counter.
 - Foresight does not follow a value through a package, so a change to a default that zod hands out is found only as it runs. It also keeps one guess for each value, and so may refuse code whose runs change nothing.
-- If a bundle has packages and a run cannot be repeated, only own variables are checked, and not objects.
-- A count in an allowed list or map is taken for a package's, if a number of that package moves in every run too, as `uuid`'s `v7` does. The run is aborted until the package is allowed as well.
+- For the same reason it misses the second of two objects that a condition or a `switch` chooses between. It reads the members of a table's first item only, follows no implicit call such as `toString`, and takes `Object.freeze` for no change. An independent check found five sound programs that so deploy and are then aborted. A small set of guesses for each value would mend most, and has not been tried. `one_of_two_caches_runs_with_the_line_that_its_deploy_gives` is expected to fail.
+- A run that passes a limit, or whose schema refuses its arguments, is not checked.
+- If a bundle has packages and a run cannot be repeated, or its repeat goes another way, only own variables are checked, and not objects.
+- A count in an allowed list, map, new property or text, none of which can be put back, is taken for a package's, if a number of that package moves in every run too, as `uuid`'s `v7` does. The run is aborted until the package is allowed as well. `an_allowed_object_is_not_taken_for_a_packages_counter` is expected to fail.
 - A vendored library is own code, and most need `#*`.

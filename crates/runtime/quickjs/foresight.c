@@ -233,7 +233,7 @@ static void foresee_held(Seer *s, JSObject *p)
             JS_MarkValue(rt, value, note_held);
         else if (b && author_of(rt, b->filename) == AUTHOR_OWN)
             foresee_call(s, guess_of(value), UNKNOWN, NULL, 0);
-        else if (b ? author_of(rt, b->filename) == AUTHOR_PACKAGE : it != JS_VALUE_GET_PTR(s->ctx->global_obj))
+        else if (b ? author_of_code(rt, b) == AUTHOR_PACKAGE : it != JS_VALUE_GET_PTR(s->ctx->global_obj))
             mark_children(rt, it, note_held);
     }
 }
@@ -362,6 +362,8 @@ static Guess foresee_foreign_call(Seer *s, const char *name, Guess this, const G
     }
     if (site && count == 1 && is_among(name, " values from entries ") && is_global(s, p))
         return make(s, site, name[0] == 'e' ? make(s, site + 1, any_item(s, args[0])) : any_item(s, args[0]));
+    if (site && count == 0 && !strcmp(name, "entries"))
+        return make(s, site, make(s, site + 1, item));
     if (this.made && count > 0 && is_among(name, " push unshift add set "))
         make(s, &this.made, args[count - 1]);
     bool is_reducing = is_among(name, " reduce reduceRight ");
@@ -487,7 +489,7 @@ static Guess foresee_call(Seer *s, Guess function, Guess this, const Guess *args
     if (s->depth == FORESEEN_DEPTH_MAX)
         return result;
     s->depth++;
-    Author author = b ? author_of(s->ctx->rt, b->filename) : AUTHOR_RUNTIME;
+    Author author = author_of_code(s->ctx->rt, b);
     if (function.is_any_item) {
         for (int i = 0, all = loaded_items(s, function.loaded, items, countof(items)); i < all; i++)
             merge_guess(&result, foresee_call(s, (Guess){ .loaded = items[i] }, this, args, count));

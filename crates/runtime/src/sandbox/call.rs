@@ -276,6 +276,11 @@ impl Report {
         self.passed.is_none() && self.failure.is_none()
     }
 
+    /// Whether its code came to an end, good or bad, and was not stopped, refused or cut short.
+    pub(super) fn has_ended(&self) -> bool {
+        self.passed.is_none() && !matches!(self.failure, Some(Failure::Stopped | Failure::Refused))
+    }
+
     /// What went wrong, if anything, then in which step and where.
     pub(super) fn explain(
         &self,

@@ -2,7 +2,7 @@
 
 use leaseflow_protocol::Value;
 use leaseflow_protocol::request::Outcome;
-use leaseflow_protocol::workflow::{Deadline, Ending, Runner, Stop, Transaction};
+use leaseflow_protocol::workflow::{Deadline, Ending, Runner, SortedCall, Stop, Transaction};
 use leaseflow_runtime::{Bundle, Limits, Sandbox, Tracing};
 
 use crate::generated::{Grammar, LANGUAGE, PREAMBLE, seeds};
@@ -15,9 +15,10 @@ const TOOLS: &str = "const known = new Map(); let last = 0;
     export const remember = (key, value) => (known.has(key) || known.set(key, value), known.get(key));
     export const wrap = (work) => (it) => (remember(it), work(it));
     export const freeze = (it) => (Object.values(it).forEach(Object.freeze), Object.freeze(it));
-    export const next = () => ++last, tally = () => void ++last;";
+    export const next = () => ++last, tally = () => void ++last;
+    export const compile = (body) => new Function('return function made(it) {' + body + '}')();";
 
-/// Has an id and two keys, and takes events.
+/// Has an id and two keys, and takes events. Each range gives a page of 70,000 numbers.
 struct Till(Keys);
 
 impl Transaction for Till {
@@ -31,6 +32,12 @@ impl Transaction for Till {
 
     fn set_expiring(&mut self, key: &str, value: Value, at: Deadline) -> Result<(), Stop> {
         self.0.set_expiring(key, value, at)
+    }
+
+    fn sorted(&mut self, _: &str, call: SortedCall) -> Result<Option<Value>, Stop> {
+        let SortedCall::Range(_) = call else { return Ok(None) };
+        let entry = |key| serde_json::json!({ "key": [key], "value": vec![1; 70_000] });
+        Ok(Some(serde_json::json!({ "entries": [entry(0)] }).to_string().into()))
     }
 
     fn emit(&mut self, _: &str, _: Value) -> Result<(), Stop> {
@@ -244,6 +251,70 @@ fn a_variable_is_guarded_in_a_run_too_large_to_repeat() {
 }
 
 #[test]
+fn a_counter_is_found_beside_a_page_too_large_to_parse() {
+    let counting = |id| {
+        format!(
+            "const [first] = tx.sorted('rides').range({{ limit: 10 }}).entries;
+            if (first?.value.length === 70000) tx.put(`invoice:${{{id}}}`, a)"
+        )
+    };
+    let top_level = "import { next, remember } from 'tools'; const series = { last: 0 }";
+    let own = program(top_level, &counting("remember(1), ++series.last"));
+    assert_eq!(remedy(&exception(&own).unwrap()), r#"allowAtLoad("main.ts#series")"#);
+    for bundle in [own.marked_for_version_26(), program(top_level, &counting("next()"))] {
+        let error = exception(&bundle).unwrap();
+        assert!(error.contains("counts in a variable"), "{error}");
+    }
+}
+
+#[test]
+fn a_repeat_that_goes_another_way_hides_no_variable() {
+    // The real page has an entry from outside its range, which a repeat is not given.
+    let body = "remember(1); if (tx.sorted('rides').range({ from: [5] }).entries.length) n++";
+    let error = exception(&program("import { remember } from 'tools'; let n = 0", body));
+    assert_eq!(remedy(&error.unwrap()), r#"allowAtLoad("main.ts#n")"#);
+}
+
+#[test]
+fn code_that_a_package_compiles_is_that_packages() {
+    let top_level = "import { compile } from 'tools';
+        const isSmall = compile('made.isLarge = it > 100; return !made.isLarge');
+        const count = compile('return ++made.n'), each = compile('it()'), spent = { n: 0 };
+        const mine = new Function('it', 'it.n++'); isSmall.isLarge = false; count.n = 0";
+    assert_runs_with("", top_level, "tx.put('small', isSmall(a.cents))");
+    assert_runs_with("", top_level, "compile('it.isLarge = true')(isSmall)");
+    for (body, fault) in [
+        ("tx.put(`receipt:${count()}`, a)", "counts in a variable"),
+        ("each(() => spent.n++)", "this run changes"),
+        ("mine(spent)", "this run changes"),
+    ] {
+        let error = exception(&program(top_level, body)).expect(body);
+        assert!(error.contains(fault), "{body}: {error}");
+    }
+
+    let mut sandboxes = [accepted(&program(top_level, "return isSmall(a)"))];
+    let tracing = Tracing { learns_in_background: false, ..Tracing::default() };
+    let traces = Sandbox::trace(&mut sandboxes, tracing).unwrap();
+    for arguments in ["1", "2", "3", "4", "5"] {
+        assert_eq!(pay_with(&mut sandboxes[0], "main", arguments), committed("true"));
+    }
+    assert!(traces.stats()[0].traced > 0);
+}
+
+#[test]
+fn a_run_that_throws_is_told_only_of_its_own_changes() {
+    let top_level =
+        "import { tally } from 'tools'; const WRONG = new Error('wrong pin'), card = {}";
+    for body in ["throw WRONG", "tally(); throw WRONG"] {
+        let error = exception(&program(top_level, body)).unwrap();
+        assert!(error.contains("wrong pin"), "{body}: {error}");
+    }
+    let counting = program(top_level, "card.tries = 1; throw WRONG");
+    assert_eq!(remedy(&exception(&counting).unwrap()), r#"allowAtLoad("main.ts#card")"#);
+    assert!(exception(&counting.marked_for_version_26()).unwrap().contains("wrong pin"));
+}
+
+#[test]
 fn no_trace_commits_a_change_that_the_run_which_it_learned_from_did_not_make() {
     let top_level = "allowAtLoad('main.ts#memo'); let total = 0, memo";
     let mut sandboxes = [accepted(&program(top_level, "memo = a; if (a >= 0) total += a"))];
@@ -316,4 +387,22 @@ fn state_that_only_a_package_writes_is_found() {
     let body = "if (remember('paid', tx) === tx) tx.add('bonus', 100)";
     let bundle = program("import { remember } from 'tools'", body);
     assert!(refusal(&bundle).or_else(|| exception(&bundle)).is_some(), "known issue");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn one_of_two_caches_runs_with_the_line_that_its_deploy_gives() {
+    let caches = "const usd = new Map(), eur = new Map()";
+    let body = "for (const it of ['USD', 'EUR']) (it === 'USD' ? usd : eur).set(a.cents, 3)";
+    let error = refusal(&program(caches, body)).unwrap();
+    let allowed = program(&format!("{}; {caches}", remedy(&error)), body);
+    assert!(refusal(&allowed).is_some() || exception(&allowed).is_none(), "known issue");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn an_allowed_object_is_not_taken_for_a_packages_counter() {
+    let top_level = "import { tally } from 'tools'; allowAtLoad('main.ts#sums'); const sums = {}";
+    let body = "tally(); sums.all = (sums.all ?? 0) + a.cents; tx.put('sums', sums)";
+    assert_eq!(exception(&program(top_level, body)), None, "known issue");
 }

@@ -10,10 +10,11 @@ use leaseflow_protocol::collection::{Range, SortKey};
 use leaseflow_protocol::workflow::{
     Deadline, NotACounter, Schedule, Scheduled, SortedCall, Stop, Transaction, count_of,
 };
-use serde_json::{Value as Json, json};
+use serde_json::Value as Json;
 
 use super::effects::{Effects, shared_bytes};
 use super::log::Logged;
+use super::pages::{entries_of, page_like};
 use super::parsing::{Budget, parse};
 
 /// A rehearsal that passes more than this is stopped, since no limit of the real transaction holds.
@@ -38,16 +39,6 @@ pub(in crate::sandbox) struct Stage<'a> {
     queued: Vec<(&'static str, String, Value)>,
     timers: usize,
     written_bytes: usize,
-}
-
-fn entries_of(page: &[u8]) -> Vec<(SortKey, Value)> {
-    let entry = |it: &Json| {
-        Some((
-            SortKey::parse(it["key"].to_string().as_bytes()).ok()?,
-            it["value"].to_string().into(),
-        ))
-    };
-    parse(page)["entries"].as_array().into_iter().flatten().filter_map(entry).collect()
 }
 
 impl<'a> Stage<'a> {
@@ -233,22 +224,14 @@ impl<'a> Stage<'a> {
             entries.reverse();
         }
         let has_more = entries.len() > range.limit;
-        let entries =
-            Vec::from_iter(entries.into_iter().take(range.limit).map(
-                |(key, value)| json!({ "key": parse(&key.to_json()), "value": parse(value) }),
-            ));
+        entries.truncate(range.limit);
         // The real run may have been told of more than it went on to read.
         let asked = SortedCall::Range(range.clone());
         let real = self.answer(|it, call| match call {
-            Logged::Sorted(call, Some(page)) if it == name && **call == asked => Some(parse(page)),
+            Logged::Sorted(call, Some(page)) if it == name && **call == asked => Some(page.clone()),
             _ => None,
         });
-        let mut page = real.filter(Json::is_object).unwrap_or(json!({}));
-        if let Some(last) = entries.last().filter(|_| has_more || !page["next"].is_null()) {
-            page["next"] = last["key"].clone();
-        }
-        page["entries"] = entries.into();
-        page.to_string().into()
+        page_like(real.as_deref().unwrap_or_default(), &entries, has_more)
     }
 
     /// The first answer that the real run was given to such a call.

@@ -113,14 +113,14 @@ pub(super) fn ignored_allowance(workflows: &Workflows, loading: &Loading) -> Opt
     Some(format!("{ALLOWANCE_IS_EARLY} allowAtLoad({owner:?})"))
 }
 
-/// A run that has just committed or called `abort`, and whose heap is not yet rolled back.
+/// A run that has just committed, thrown or called `abort`, and whose heap is not yet rolled back.
 #[derive(Clone, Copy)]
 pub(super) struct Run<'a> {
     pub workflow: &'a Workflow,
     pub invocation: Invocation<'a>,
     pub log: &'a Log,
     pub id: Option<&'a str>,
-    /// There is none if it called `abort`.
+    /// There is none unless it committed.
     pub result: Option<&'a Value>,
     pub has_drawn: bool,
 }

@@ -12,7 +12,7 @@ use rquickjs_sys::JSRuntime;
 use super::Run;
 use super::holders::{Thing, is_own_variable, things_of};
 use crate::limits::CPU_MS_CEILING;
-use crate::sandbox::call::{Call, Failure, Program};
+use crate::sandbox::call::{Call, Program};
 use crate::sandbox::counters::Stage;
 use crate::sandbox::load::Workflow;
 use crate::sandbox::quickjs::{Context, Handle, Thrown};
@@ -28,6 +28,7 @@ struct Word {
     address: usize,
     /// As the last turn left it.
     value: Cell<u64>,
+    is_changed: Cell<bool>,
     is_changed_by_own_code: Cell<bool>,
 }
 
@@ -65,12 +66,14 @@ pub(super) fn own_changes(guest: &mut Guest, run: Run<'_>, words: &[usize]) -> O
     rolled_back(&|it| lasting.contains(it))
 }
 
-/// The words that own code changes in a repeat of the run, if one can be made.
+/// The words that own code changes in a repeat of the run, if one can be made. A repeat that went
+/// another way than the run cannot show that there are none.
 fn repeat(guest: &mut Guest, run: Run<'_>, words: &[usize]) -> Option<Vec<usize>> {
     let mut stage = Stage::before(run.log.calls()?, run.id);
     let watched = Vec::from_iter(words.iter().map(|&address| Word {
         address,
         value: guest.isolate.word_at(address).into(),
+        is_changed: false.into(),
         is_changed_by_own_code: false.into(),
     }));
     let before = WATCHED.replace(ptr::from_ref(&*watched));
@@ -80,10 +83,11 @@ fn repeat(guest: &mut Guest, run: Run<'_>, words: &[usize]) -> Option<Vec<usize>
     // SAFETY: this only reads the runtime, and no guest is running.
     end_turn(unsafe { JS_IsOwnTurn(guest.program.context.runtime()) });
     WATCHED.set(before);
-    let has_ended = report.is_success()
-        || matches!((report.failure, report.passed), (Some(Failure::Aborted), None));
+    let is_alike =
+        report.is_success() == run.result.is_some() && watched.iter().all(|it| it.is_changed.get());
     let own = watched.iter().filter(|it| it.is_changed_by_own_code.get());
-    has_ended.then(|| own.map(|it| it.address).collect())
+    let own = Vec::from_iter(own.map(|it| it.address));
+    (report.has_ended() && (is_alike || !own.is_empty())).then_some(own)
 }
 
 /// It owns nothing, since the guest may be abandoned at any read of its heap.
@@ -92,6 +96,7 @@ extern "C" fn end_turn(was_own: bool) {
     for word in unsafe { &*WATCHED.get() } {
         // SAFETY: it is a word of the snapshot.
         let value = unsafe { (word.address as *const u64).read_volatile() };
+        word.is_changed.set(word.is_changed.get() || word.value.get() != value);
         if word.value.replace(value) != value && was_own {
             word.is_changed_by_own_code.set(true);
         }
