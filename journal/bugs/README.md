@@ -472,6 +472,7 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [A counter committed in silence beside a large page](r5-8-counter-is-missed-beside-a-large-page.md)
 - [A validator that a package had compiled aborted payments](r5-8-compiled-validator-aborts-payments.md)
 - [A count of wrong PINs started again after each throw](r5-8-count-is-missed-in-a-run-that-throws.md)
+- [`localeCompare` with a locale aborted its run](r5-8-locale-compare-aborts-its-run.md)
 - [A plugin of dayjs could not be deployed](r5-8-dayjs-plugin-is-refused.md)
 - [A re-export kept a stale CommonJS value](r5-8-reexport-keeps-a-stale-value.md)
 - [The dashboard paid twice, and showed one token's data to the next](r3-15-dashboard-pays-twice.md)

@@ -1,6 +1,9 @@
 // The built-ins that need `Intl`. Each gives what Node does, or throws and says what works. The
 // default locale is en-US, and the default time zone is UTC.
 
+// Runs assign to this. Only a variable of the top level is sure to be named as the runtime's own.
+let latestCollation;
+
 {
   const refuse = (what, advice) => {
     throw new RangeError(`${what} is not supported in workflows; ${advice}`);
@@ -193,9 +196,10 @@
   };
 
   // A sort gives the same arguments over and over, and to check them costs more than to compare.
-  let latest = { names: [], settings: collationOf() };
+  latestCollation = { names: [], settings: collationOf() };
 
   const isLatest = (locales, options) => {
+    const latest = latestCollation;
     if (locales !== latest.locales || typeof locales === "object") return false;
     if (options === undefined) return latest.options === undefined;
     if (!options || Object.getPrototypeOf(options) !== Object.prototype) return false;
@@ -211,9 +215,10 @@
     if (!isLatest(locales, options)) {
       const settings = collationOf(locales, options);
       const names = namesOf(options ?? null);
-      latest = { locales, options, settings, names, values: names.map((name) => options[name]) };
+      const values = names.map((name) => options[name]);
+      latestCollation = { locales, options, settings, names, values };
     }
-    const order = host.collate(texts, latest.settings);
+    const order = host.collate(texts, latestCollation.settings);
     if (order !== undefined) return order;
     if (texts.every((text) => text.isWellFormed())) refuse(`ordering in ${locales}`, "use en");
     refuse("ordering half of a surrogate pair", "use toWellFormed() first");

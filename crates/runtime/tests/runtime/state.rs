@@ -182,6 +182,27 @@ fn code_that_changes_only_what_its_run_made_deploys() {
 }
 
 #[test]
+fn a_built_in_changes_nothing_that_is_guarded() {
+    for call in [
+        "a.from.localeCompare(a.to, 'en')",
+        "['b', 'a'].sort((one, other) => one.localeCompare(other, 'de', { numeric: true }))",
+        "a.from.toLocaleUpperCase('en')",
+        "a.cents.toLocaleString('en-US', { style: 'currency', currency: 'USD' })",
+        "new Date(0).toLocaleString('sv-SE', { timeZone: 'Asia/Tokyo' })",
+        "new Date('2026-01-02T03:04:05Z').toString()",
+        "structuredClone(new Map([[1, new Date(0)]])).size",
+        "new URL('https://pay.example/?a=1').searchParams.append('b', '2')",
+        "new TextDecoder().decode(new TextEncoder().encode(atob(btoa(a.memo))))",
+        "crypto.randomUUID(), crypto.getRandomValues(new Uint8Array(4)).length",
+        "console.log(a), a.memo.replace(/(\\d+)/g, '$1')",
+    ] {
+        for top_level in ["", "const texts = String.prototype"] {
+            assert_runs_with("", top_level, &format!("tx.put('it', ({call}) ?? 1)"));
+        }
+    }
+}
+
+#[test]
 fn an_allowance_covers_only_what_it_names() {
     let body = "memo.fee = 1; tx.put(`receipt:${++last}`, a)";
     for allowed in ["main.ts#memo", "main.ts", "other.ts#*", "tools#*"] {
