@@ -36,4 +36,6 @@ All of these were rejected by reasoning, and none was built.
 
 - If every node restarts between a `stores remove` and the moment that the store goes on, no ruling is made. The removed nodes' moves then win, as for old images that boot by accident.
   The same goes for a node that had already been removed when the image was taken, and was added again later.
+- Restored nodes whose `--stores` lacks the added nodes know of nobody to wait for, so they make no ruling, and refuse `stores remove`. The added nodes' history wins when they start. This was seen once.
+- [No ruling is made at version 26](bugs/r5-7-removed-nodes-undo-a-restore-before-finalizing.md), and [a ruling does not stop a Raft that is running](bugs/r5-7-removed-nodes-stop-a-node-in-use.md).
 - Rulings are ordered by the nodes' clocks. If the history that is given up had a ruling, and the restored nodes' clocks are behind its time, it wins.

@@ -487,10 +487,14 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [A group started empty once every placement map was lost](r3-lost-map-starts-a-group-empty.md)
 - [A split amid a fork mixes the two histories](r3-split-amid-a-fork.md)
 - [Removed nodes undid a restore, and a running worker wrecked one](r5-7-removed-nodes-undo-a-restore.md)
+- [Before finalizing, removed nodes still undo a restore](r5-7-removed-nodes-undo-a-restore-before-finalizing.md). **Open.**
+- [After a restore, removed nodes stop a node that is in use](r5-7-removed-nodes-stop-a-node-in-use.md). **Open.**
+- [Going on without a node dealt the leaders again](r5-7-going-on-deals-the-leaders-again.md)
 - [Going on without one node gave up another's only copy](r5-7-go-on-without-gives-up-another-node.md)
 - [A parent that went back to before a split lost later writes](r5-7-parent-goes-back-and-loses-later-writes.md)
 - [`stores replace` said that an only copy could go](r5-7-commands-give-up-an-only-copy.md)
 - [PostgreSQL's tables were checked once, and its standbys now and then](r5-7-unlogged-table-passes-under-running-workers.md)
+- [A lock on one PostgreSQL table stalls every call](r5-7-lock-on-one-table-stalls-every-call.md). **Open.**
 - [A timer that was set again for later ran at its first time](r5-7-timer-runs-at-its-first-time.md)
 - [A leader truncated committed entries of a forked log, before the fork was found](r3-forked-log-is-truncated.md)
 - [What these fixes cost](r3-what-the-fixes-cost.md)

@@ -189,7 +189,9 @@ pub(crate) async fn rearrange(
             _ => eprintln!(
                 "Store node {node} is out of use. It is down, so its folder has not been compared \
                  with the others, and may hold the only copy of some writes. Keep that folder. To \
-                 have it compared, start the node once more, and see `leaseflow status`."
+                 have it compared, start the node once more, and see `leaseflow status`. But if \
+                 disks have been restored since it last ran, do not start it on that folder: it \
+                 could undo the restore."
             ),
         }
     }

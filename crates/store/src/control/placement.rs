@@ -24,6 +24,7 @@ use crate::control::splits::key_range::{Copies, KeyRange, Stage};
 use crate::membership::{FIRST_LOG_ID, Membership, Nodes};
 use crate::rollback::creation::Creation;
 use crate::rollback::rulings::Ruling;
+use crate::rollback::startup::has_skipped;
 use crate::shape::{Group, NodeIndex, Shape, Tier};
 
 /// Where a node says that it can be reached. It raises the revision when that changes.
@@ -306,7 +307,7 @@ impl PlacementMap {
     /// Who should lead each group whenever it can, so that every node leads about as many.
     pub(crate) fn preferred_leaders(&self, shape: Shape) -> BTreeMap<Group, NodeIndex> {
         let mut leaders = self.leaders_in_turn(shape);
-        if self.moved.is_empty() && self.added.is_empty() {
+        if !self.has_moves(shape) && self.added.is_empty() {
             return leaders;
         }
         // An earlier release may choose others. But a replica of a record group is warm only if its own
@@ -330,14 +331,31 @@ impl PlacementMap {
         leaders.filter(|(group, _)| group.tier() == Tier::Journals).map(|(_, node)| node).collect()
     }
 
+    /// A group that has skipped terms logs its membership again, and that is no move.
+    fn has_moves(&self, shape: Shape) -> bool {
+        // An earlier release takes it for one, and would keep handing the groups back.
+        if self.version() < ClusterVersion::RULINGS {
+            return !self.moved.is_empty();
+        }
+        self.moved.iter().any(|(group, membership)| {
+            let founders = match self.added.get(group) {
+                Some(founding) => founding.initial_nodes.clone(),
+                None => Nodes::from_iter(shape.replicas_of(*group)),
+            };
+            let is_after_a_skip =
+                membership.since.is_some_and(|id| has_skipped(0, id.leader_id.term));
+            !(is_after_a_skip && membership.voters == founders && membership.nodes() == founders)
+        })
+    }
+
     /// Gives each group to the voter that leads the fewest so far.
     fn leaders_in_turn(&self, shape: Shape) -> BTreeMap<Group, NodeIndex> {
         let mut led = BTreeMap::<NodeIndex, usize>::new();
-        let by_zone = self.journal_leaders_by_zone(shape);
+        let (by_zone, has_moves) = (self.journal_leaders_by_zone(shape), self.has_moves(shape));
         let choose = |group| {
             let leader = if let Some(leader) = by_zone.get(&group) {
                 *leader
-            } else if self.moved.is_empty() && !self.added.contains_key(&group) {
+            } else if !has_moves && !self.added.contains_key(&group) {
                 *shape.replicas_of(group).first()?
             } else {
                 let voters = self.membership(shape, group).voters;
