@@ -30,6 +30,6 @@ Commands that do work of many calls never follow, since `each` and `import` retr
 ## What gives way
 
 - A command asks every address of its URLs before it starts, so one that hangs costs it a second.
-- A new SDK client takes the first cluster that answers. If that is closed, its first run is `unknown`, and the next follows.
+- A closed cluster answers a run as `unknown`. So the calls that find that their primary has been replaced wait out their time, and the next follows.
 - Behind a balancer of connections, a kept connection may answer all the questions of that second. The client then follows, though no call in doubt does.
 - A cluster that was started with another's id cannot be told from it.

@@ -478,6 +478,7 @@ reasons, and [one entry](costs.md) has what the fixes cost together.
 - [A history with no timeout never came](r5-loops-history-hangs-with-no-timeout.md)
 - [An SDK called a committed payment refused](r5-1-committed-payment-is-refused.md)
 - [One name for two clusters paid at both](r5-1-one-name-pays-at-two-clusters.md)
+- [An SDK stayed at a replaced primary, or left a live one](r5-1-sdk-stays-or-leaves-wrongly.md). **Open in part.**
 - [A proxy that removed both copies of a name could change it](r5-1-stripping-proxy-goes-unnoticed.md). **Open in part.**
 - [A deploy said that it had failed, and its code was live](r5-1-live-deploy-is-reported-as-failed.md). **Open in part.**
 - [The chart's job took a store's majority down](r5-11-chart-takes-a-majority-down.md)

@@ -7,6 +7,7 @@
 package leaseflow
 
 import (
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,8 @@ const (
 	// A balancer may have both clusters behind one address.
 	sightingChangeMax = time.Second
 )
+
+var errClusterClosed = errors.New("its cluster is closed")
 
 // clusterID is empty while it is not known.
 type clusterID struct{ atomic.Pointer[string] }
@@ -35,10 +38,10 @@ func differ(cluster, other string) bool {
 
 // sighting is what one address has said of its cluster.
 type sighting struct {
-	cluster clusterID
+	cluster  clusterID
+	isClosed atomic.Bool
 
-	mutex    sync.Mutex
-	isClosed bool
+	mutex sync.Mutex
 	// until is when it stops counting as its cluster's. It is zero while that is never.
 	until       time.Time
 	former      string
@@ -51,7 +54,7 @@ func (s *sighting) hear(cluster string, isClosed bool) {
 		s.former, s.formerUntil = last, s.within(sightingChangeMax)
 	}
 	s.cluster.Store(&cluster)
-	s.isClosed = isClosed
+	s.isClosed.Store(isClosed)
 	s.mutex.Unlock()
 	s.renew()
 }
@@ -60,7 +63,7 @@ func (s *sighting) hear(cluster string, isClosed bool) {
 func (s *sighting) renew() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.until = (time.Time{}); s.isClosed || s.cluster.get() == "" {
+	if s.until = (time.Time{}); s.isClosed.Load() || s.cluster.get() == "" {
 		s.until = time.Now()
 	}
 }
@@ -89,6 +92,42 @@ func (s *sighting) mayServe(cluster string) bool {
 	now := time.Now()
 	return s.former == cluster && now.Before(s.formerUntil) ||
 		!differ(s.cluster.get(), cluster) && (s.until.IsZero() || now.Before(s.until))
+}
+
+// passesOver reports whether a call that is not in doubt should try elsewhere. A closed cluster's
+// answer would put it in doubt, and so keep it from an open one.
+func (c *Client) passesOver(w *worker) (hasOthers bool) {
+	if !w.sighting.isClosed.Load() {
+		return false
+	}
+	cluster := w.sighting.cluster.get()
+	for _, h := range c.hosts {
+		workers := h.all()
+		hasOthers = hasOthers || len(workers) == 0
+		for _, it := range workers {
+			if it.sighting.mayServe(cluster) || differ(cluster, it.sighting.cluster.get()) {
+				// Any of them may have opened or closed since.
+				it.greet()
+				hasOthers = true
+			}
+		}
+	}
+	if hasOthers {
+		w.greet()
+	}
+	return hasOthers
+}
+
+// noteFailure asks if w's cluster has closed, once another has been met. A run's answer does not say.
+func (c *Client) noteFailure(w *worker) {
+	for _, h := range c.hosts {
+		for _, it := range h.all() {
+			if differ(w.sighting.cluster.get(), it.sighting.cluster.get()) {
+				w.greet()
+				return
+			}
+		}
+	}
 }
 
 // clusterAt gives the cluster for a call that is not in doubt, and has come to w.

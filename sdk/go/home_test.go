@@ -163,3 +163,20 @@ func TestAClientThatHasRestedKeepsItsAddressesIfALookupFails(t *testing.T) {
 	h.mutex.Unlock()
 	checkPayment(t, c, time.Minute, "a")
 }
+
+func TestAClosedClusterIsPassedOverAndCostsOneCallWhenItIsReplaced(t *testing.T) {
+	primary, standby := startStandIn(t, "a"), startStandIn(t, "b")
+	shut := func(s *standIn) {
+		s.change(func() { s.added, s.loses = [2]string{"Leaseflow-Closed", "true"}, func() bool { return true } })
+	}
+	shut(standby)
+	c := clientOf(t, standby.url, primary.url)
+	c.preferred.Store(0)
+	checkPayment(t, c, 10*time.Second, "a")
+	shut(primary)
+	standby.change(func() { standby.added, standby.loses = [2]string{}, nil })
+	checkPayment(t, c, 2*time.Second, "unknown")
+	c.preferred.Store(1)
+	checkPayment(t, c, 10*time.Second, "b")
+	standby.checkRuns(t, "b")
+}

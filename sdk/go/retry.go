@@ -181,7 +181,9 @@ func (c *Client) settle(ctx context.Context, r *request) (answer, error) {
 			if w == nil {
 				w, a = h.reach(ctx, shift, deadline)
 			}
-			if w != nil {
+			if w != nil && !isInDoubt && c.passesOver(w) {
+				a = w.silence(errClusterClosed, false)
+			} else if w != nil {
 				if !isInDoubt || r.cluster == "" {
 					r.cluster = c.clusterAt(w)
 				}
@@ -225,6 +227,9 @@ func (c *Client) settle(ctx context.Context, r *request) (answer, error) {
 			// Requests that fail together move the preference only once.
 			c.preferred.CompareAndSwap(int64(index), int64((index+1)%len(c.hosts)))
 			h.moveOnFrom(w)
+			if w != nil {
+				c.noteFailure(w)
+			}
 			routed, overloads, pause = nil, 0, lesser(pause, pauseMax)
 		}
 		failures[h] = a.Message

@@ -24,19 +24,19 @@ class Sighting:
 
     def __init__(self) -> None:
         self.cluster = self._former = ""
-        self._is_closed = False
+        self.is_closed = False
         self._until, self._former_until = math.inf, -math.inf
 
     def hear(self, cluster: str, is_closed: bool) -> None:
         if self.cluster and cluster != self.cluster:
             self._former = self.cluster
             self._former_until = min(self._until, monotonic() + CHANGE_MAX_S)
-        self.cluster, self._is_closed = cluster, is_closed
+        self.cluster, self.is_closed = cluster, is_closed
         self.renew()
 
     def renew(self) -> None:
         """It has answered a greeting. An older worker names its cluster only in an upgrade."""
-        self._until = math.inf if self.cluster and not self._is_closed else -math.inf
+        self._until = math.inf if self.cluster and not self.is_closed else -math.inf
 
     def miss(self) -> None:
         """It has not answered a greeting."""
@@ -54,12 +54,39 @@ class Home:
         self.cluster = cluster
         self._hosts = hosts
 
+    def passes_over(self, worker: "Worker") -> bool:
+        """Whether a call that is not in doubt should try elsewhere.
+
+        A closed cluster's answer would put it in doubt, and so keep it from an open one.
+        """
+        if not worker.sighting.is_closed:
+            return False
+        cluster = worker.sighting.cluster
+        others = [
+            it
+            for it in self._workers()
+            if it.sighting.may_serve(cluster) or differ(cluster, it.sighting.cluster)
+        ]
+        if not others and all(host.workers for host in self._hosts):
+            return False
+        # Any of them may have opened or closed since.
+        for it in [worker, *others]:
+            it.greet()
+        return True
+
+    def note_failure(self, worker: "Worker") -> None:
+        """A run's answer does not say if its cluster has closed, which matters beside another."""
+        if any(differ(worker.sighting.cluster, it.sighting.cluster) for it in self._workers()):
+            worker.greet()
+
+    def _workers(self) -> "list[Worker]":
+        return [it for host in self._hosts for it in host.workers]
+
     def cluster_at(self, worker: "Worker") -> str:
         """The cluster for a call that is not in doubt, and has come to `worker`."""
         theirs = worker.sighting.cluster
         if differ(self.cluster, theirs):
-            known = [it for host in self._hosts for it in host.workers]
-            remaining = [it for it in known if it.sighting.may_serve(self.cluster)]
+            remaining = [it for it in self._workers() if it.sighting.may_serve(self.cluster)]
             if remaining or any(host.is_unexplored for host in self._hosts):
                 # A later attempt goes by what they say.
                 for it in remaining:

@@ -93,14 +93,17 @@ class Workers:
                 sent, patience_s = time.monotonic(), min(patience_s, PATIENCE_MAX_S)
                 try:
                     reached = worker or await host.reach(shift, deadline)
-                    if isinstance(reached, Worker):
+                    if not isinstance(reached, Worker):
+                        body = reached
+                    elif not is_in_doubt and self.home.passes_over(reached):
+                        worker = reached
+                        body = worker.silence("refused", OSError("its cluster is closed"))
+                    else:
                         worker = reached
                         if not (is_in_doubt and cluster):
                             cluster = self.home.cluster_at(worker)
                         body = await worker.attempt(request, cluster, patience_s, deadline)
                         cluster = cluster or worker.sighting.cluster
-                    else:
-                        body = reached
                 except Exception as error:
                     if not is_in_doubt:
                         raise
@@ -132,6 +135,8 @@ class Workers:
             elif is_passing:
                 routed, overloads, pause_s = None, 0, min(pause_s, PAUSE_MAX_S)
                 host.move_on_from(worker)
+                if worker:
+                    self.home.note_failure(worker)
                 # Requests that fail together move the preference only once.
                 if self._preferred == index:
                     self._preferred = (index + 1) % len(self.all)

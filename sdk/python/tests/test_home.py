@@ -150,3 +150,19 @@ def test_a_client_that_has_rested_keeps_its_addresses_if_a_lookup_fails(
     monkeypatch.setattr(_host, "IDLE_TIMEOUT_S", 0)
     monkeypatch.setattr(_host, "LOOKUP_INTERVAL_S", 0)
     assert client.run("pay", {}) == "a"
+
+
+def test_a_closed_cluster_is_passed_over_and_costs_one_call_when_it_is_replaced(connect, worker_of):
+    primary, standby = worker_of("a"), worker_of("b")
+    standby.added, standby.loses = {"leaseflow-closed": "true"}, lambda: True
+    # Each starts at either URL.
+    for _ in range(10):
+        client = connect([standby.url, primary.url])
+        assert client.run("pay", {}) == "a"
+    primary.added, standby.added = standby.added, primary.added
+    primary.loses, standby.loses = standby.loses, primary.loses
+    with pytest.raises(UnknownError):
+        client.run("pay", {}, timeout_s=2)
+    primary.runs.clear()
+    assert client.run("pay", {}) == "b"
+    assert (primary.runs, standby.runs) == ([], ["b"])

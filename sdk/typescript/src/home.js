@@ -15,7 +15,7 @@ const CHANGE_MS_MAX = 1000;
 class Sighting {
   /** @type {string | undefined} */
   cluster;
-  #isClosed = false;
+  isClosed = false;
   #untilMs = Infinity;
   /** @type {{ cluster?: string, untilMs: number }} */
   #former = { untilMs: -Infinity };
@@ -26,13 +26,13 @@ class Sighting {
       const untilMs = Math.min(this.#untilMs, performance.now() + CHANGE_MS_MAX);
       this.#former = { cluster: this.cluster, untilMs };
     }
-    [this.cluster, this.#isClosed] = [cluster, isClosed];
+    [this.cluster, this.isClosed] = [cluster, isClosed];
     this.renew();
   }
 
   /** It has answered a greeting. An older worker names its cluster only in an upgrade. */
   renew() {
-    this.#untilMs = this.cluster && !this.#isClosed ? Infinity : -Infinity;
+    this.#untilMs = this.cluster && !this.isClosed ? Infinity : -Infinity;
   }
 
   /** It has not answered a greeting. */
@@ -60,6 +60,36 @@ class Home {
   }
 
   /**
+   * Whether a call that is not in doubt should try elsewhere. A closed cluster's answer would put it
+   * in doubt, and so keep it from an open one.
+   * @param {import("./worker.js").Worker} worker
+   */
+  passesOver(worker) {
+    const { cluster, isClosed } = worker.sighting;
+    if (!cluster || !isClosed) return false;
+    const others = this.#workers().filter(
+      (it) => it.sighting.mayServe(cluster) || differ(cluster, it.sighting.cluster),
+    );
+    if (others.length === 0 && this.#hosts.every((host) => host.workers.length > 0)) return false;
+    // Any of them may have opened or closed since.
+    for (const it of [worker, ...others]) it.greet();
+    return true;
+  }
+
+  /**
+   * A run's answer does not say if its cluster has closed, which matters once another has been met.
+   * @param {import("./worker.js").Worker} worker
+   */
+  noteFailure(worker) {
+    const { cluster } = worker.sighting;
+    if (this.#workers().some((it) => differ(cluster, it.sighting.cluster))) worker.greet();
+  }
+
+  #workers() {
+    return this.#hosts.flatMap((host) => host.workers);
+  }
+
+  /**
    * The cluster for a call that is not in doubt, and has come to `worker`.
    * @param {import("./worker.js").Worker} worker
    */
@@ -67,12 +97,16 @@ class Home {
     const theirs = worker.sighting.cluster;
     const own = (this.#cluster ??= theirs);
     if (!own || !theirs || theirs === own) return own;
-    const all = this.#hosts.flatMap((host) => host.workers);
-    const remaining = all.filter((it) => it.sighting.mayServe(own));
+    const remaining = this.#workers().filter((it) => it.sighting.mayServe(own));
     // A later attempt goes by what they say.
     for (const it of remaining) it.greet();
     return remaining.length > 0 ? own : (this.#cluster = theirs);
   }
 }
 
-module.exports = { Home, Sighting };
+/** @param {string | undefined} cluster @param {string | undefined} other */
+function differ(cluster, other) {
+  return cluster !== undefined && other !== undefined && cluster !== other;
+}
+
+module.exports = { Home, Sighting, differ };

@@ -11,7 +11,7 @@ const { isIP } = require("node:net");
 const { AddressError, silence } = require("./answers.js");
 const { Connection } = require("./connection.js");
 const { UPGRADE, fitsFrame } = require("./frames.js");
-const { Sighting } = require("./home.js");
+const { Sighting, differ } = require("./home.js");
 const { fromJson } = require("./json.js");
 const { anchored, checkUnlessRevoked, readPem } = require("./revoked.js");
 
@@ -383,11 +383,6 @@ class Worker {
     // What calls share keeps Node alive only while one of them waits for it.
     return isShared ? request.on("socket", (socket) => socket.unref()) : request;
   }
-}
-
-/** @param {string | undefined} cluster @param {string | undefined} other */
-function differ(cluster, other) {
-  return cluster !== undefined && other !== undefined && cluster !== other;
 }
 
 /** @param {string} address @returns {import("node:net").LookupFunction} */

@@ -7,7 +7,7 @@
 "use strict";
 
 const { setTimeout: sleep } = require("node:timers/promises");
-const { AddressError, RefusedError, UnknownError } = require("./answers.js");
+const { AddressError, RefusedError, UnknownError, silence } = require("./answers.js");
 const { Home } = require("./home.js");
 const { Routes } = require("./routes.js");
 
@@ -99,7 +99,9 @@ class Workers {
         /** @type {any} */
         let answer;
         if (!worker) ({ worker, failure: answer } = await host.reach(shift, deadline));
-        if (worker) {
+        if (worker && !isInDoubt && this.#home.passesOver(worker)) {
+          answer = silence("refused", worker.place, "its cluster is closed");
+        } else if (worker) {
           if (!isInDoubt || !cluster) cluster = this.#home.clusterAt(worker);
           try {
             answer = await worker.attempt(request, cluster, patienceMs, deadline);
@@ -133,6 +135,7 @@ class Workers {
       } else if (isPassing) {
         this.#moveOnFrom(host);
         host.moveOnFrom(worker);
+        if (worker) this.#home.noteFailure(worker);
         [routed, overloads, pauseMs] = [undefined, 0, Math.min(pauseMs, PAUSE_MAX_MS)];
       }
       failures ??= new Map();

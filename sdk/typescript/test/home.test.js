@@ -153,3 +153,20 @@ test("a client that has rested keeps its addresses if its name cannot be looked 
   lookup.mock.mockImplementation(() => Promise.reject(new Error("the name server is out")));
   assert.deepEqual(await pay(client, "rested"), [2]);
 });
+
+test("a closed cluster is passed over, and costs one call when it is replaced", async (t) => {
+  const [primary, standby] = [await proxy(t, one), await proxy(t, other)];
+  const closed = { "leaseflow-closed": "true" };
+  [standby.added, standby.loses] = [closed, isRun];
+  const random = t.mock.method(Math, "random", () => 0);
+  const client = new Client({ urls: [standby.url, primary.url] });
+  random.mock.restore();
+  await pay(client, "promoted", 10_000);
+  assert.deepEqual(await paid("promoted"), [1, 0]);
+  [primary.added, primary.loses, standby.added, standby.loses] = [closed, isRun, {}, () => false];
+  await assert.rejects(pay(client, "in-doubt", 2000), UnknownError);
+  let runs = 0;
+  primary.before = (request) => (runs += Number(isRun(request)));
+  await pay(client, "promoted", 10_000);
+  assert.deepEqual([await paid("promoted"), runs], [[1, 1], 0]);
+});

@@ -1,5 +1,6 @@
 package leaseflow;
 
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -146,6 +147,10 @@ final class Call {
 
   /** A call in doubt stays with its cluster. */
   private CompletableFuture<Answer> attempt() {
+    if (!isInDoubt() && cluster.home.passesOver(worker)) {
+      return CompletableFuture.completedFuture(
+          worker.silence(new IOException("its cluster is closed"), false));
+    }
     if (!isInDoubt() || request.cluster().isEmpty()) {
       request = request.to(cluster.home.clusterAt(worker));
     }
@@ -208,6 +213,9 @@ final class Call {
       // Requests that fail together move the preference only once.
       cluster.preferred.compareAndSet(index, (index + 1) % cluster.hosts.size());
       host.moveOnFrom(worker);
+      if (worker != null) {
+        cluster.home.noteFailure(worker);
+      }
       routed = null;
       overloads = 0;
       pauseMs = Math.min(pauseMs, PAUSE_MS_MAX);

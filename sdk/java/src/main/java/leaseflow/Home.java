@@ -2,6 +2,7 @@ package leaseflow;
 
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 
 /**
  * Which cluster a client talks to.
@@ -18,6 +19,39 @@ final class Home {
     this.hosts = hosts;
   }
 
+  /**
+   * Whether a call that is not in doubt should try elsewhere. A closed cluster's answer would put
+   * it in doubt, and so keep it from an open one.
+   */
+  boolean passesOver(Worker worker) {
+    if (!worker.sighting.isClosed) {
+      return false;
+    }
+    String theirs = worker.sighting.cluster;
+    List<Worker> others =
+        workers()
+            .filter(
+                it -> it.sighting.mayServe(theirs) || Sighting.differ(theirs, it.sighting.cluster))
+            .toList();
+    if (others.isEmpty() && hosts.stream().noneMatch(host -> host.workers().isEmpty())) {
+      return false;
+    }
+    // Any of them may have opened or closed since.
+    Stream.concat(Stream.of(worker), others.stream()).forEach(Worker::greet);
+    return true;
+  }
+
+  /** A run's answer does not say if its cluster has closed, which matters beside another. */
+  void noteFailure(Worker worker) {
+    if (workers().anyMatch(it -> Sighting.differ(worker.sighting.cluster, it.sighting.cluster))) {
+      var unused = worker.greet();
+    }
+  }
+
+  private Stream<Worker> workers() {
+    return hosts.stream().flatMap(host -> host.workers().stream());
+  }
+
   /** The cluster for a call that is not in doubt, and has come to this worker. */
   String clusterAt(Worker worker) {
     String own = cluster.get();
@@ -26,10 +60,7 @@ final class Home {
       return own;
     }
     List<Worker> remaining =
-        hosts.stream()
-            .flatMap(host -> host.workers().stream())
-            .filter(it -> !own.isEmpty() && it.sighting.mayServe(own))
-            .toList();
+        workers().filter(it -> !own.isEmpty() && it.sighting.mayServe(own)).toList();
     // A later attempt goes by what they say.
     remaining.forEach(Worker::greet);
     if (remaining.isEmpty()) {

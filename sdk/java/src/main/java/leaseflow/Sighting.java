@@ -11,12 +11,12 @@ final class Sighting {
   private static final long CHANGE_MS_MAX = 1000;
 
   volatile String cluster = "";
+  volatile boolean isClosed;
 
   /** Whether it may be sent calls. Otherwise it is greeted first. */
   volatile boolean hasAnswered;
 
   // These are guarded by this.
-  private boolean isClosed;
   private long untilMs = Long.MAX_VALUE;
   private String former = "";
   private long formerUntilMs;

@@ -159,4 +159,28 @@ final class HomeTest {
       assertEquals(List.of(), worker.runs);
     }
   }
+
+  @Test
+  void aClosedClusterIsPassedOverAndCostsOneCallWhenItIsReplaced() throws IOException {
+    try (StandIn primary = new StandIn("a");
+        StandIn standby = new StandIn("b");
+        Client client = clientOf(standby.url, primary.url)) {
+      standby.added = Map.of("Leaseflow-Closed", "true");
+      standby.loses = () -> true;
+      // Each starts at either URL.
+      for (int count = 0; count < 10; count++) {
+        try (Client fresh = clientOf(standby.url, primary.url)) {
+          assertEquals("a", pay(fresh, 10_000));
+        }
+      }
+      assertEquals("a", pay(client, 10_000));
+      primary.added = standby.added;
+      primary.loses = standby.loses;
+      standby.added = Map.of();
+      standby.loses = () -> false;
+      assertThrows(UnknownException.class, () -> pay(client, 2000));
+      assertEquals("b", pay(client, 10_000));
+      assertEquals(List.of("b"), standby.runs);
+    }
+  }
 }

@@ -1,0 +1,11 @@
+# An SDK stayed at a replaced primary, or left a live one
+
+**Found by** an independent check of [the rule of one cluster](../one-cluster.md), before its release.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| With a primary and its standby in the URLs, clients had no commit for 17 s to over 45 s after a promotion. New ones lost calls at the standby. | A closed cluster answers a run as `unknown`, which holds the call there. Only a new call at the other cluster asked who was closed. | A new call passes over a closed address while another may be open. Once two clusters have been met, a worker that fails a call is greeted. |
+
+**Cost.** The calls that first meet a replaced primary still wait out their time, since they are in doubt.
+
+**Tests.** Each SDK's tests of `home`.
