@@ -5,6 +5,7 @@
 | How it showed | Cause | Fix |
 |---|---|---|
 | With a primary and its standby in the URLs, clients had no commit for 17 s to over 45 s after a promotion. New ones lost calls at the standby. | A closed cluster answers a run as `unknown`, which holds the call there. Only a new call at the other cluster asked who was closed. | A new call passes over a closed address while another may be open. Once two clusters have been met, a worker that fails a call is greeted. |
+| An id was paid again at another cluster, half a minute after the first was back. | One missed greeting began 30 s that ran out with nobody asking. | Only a greeting that is missed after those 30 s ends them. |
 
 **Cost.** The calls that first meet a replaced primary still wait out their time, since they are in doubt.
 

@@ -42,8 +42,9 @@ type sighting struct {
 	isClosed atomic.Bool
 
 	mutex sync.Mutex
-	// until is when it stops counting as its cluster's. It is zero while that is never.
-	until       time.Time
+	// isOut says that it has stopped counting as its cluster's.
+	isOut       bool
+	silentSince time.Time
 	former      string
 	formerUntil time.Time
 }
@@ -51,7 +52,10 @@ type sighting struct {
 func (s *sighting) hear(cluster string, isClosed bool) {
 	s.mutex.Lock()
 	if last := s.cluster.get(); differ(last, cluster) {
-		s.former, s.formerUntil = last, s.within(sightingChangeMax)
+		s.former, s.formerUntil = last, time.Now().Add(sightingChangeMax)
+		if s.isOut {
+			s.former = ""
+		}
 	}
 	s.cluster.Store(&cluster)
 	s.isClosed.Store(isClosed)
@@ -63,26 +67,17 @@ func (s *sighting) hear(cluster string, isClosed bool) {
 func (s *sighting) renew() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.until = (time.Time{}); s.isClosed.Load() || s.cluster.get() == "" {
-		s.until = time.Now()
-	}
+	s.isOut, s.silentSince = s.isClosed.Load() || s.cluster.get() == "", time.Time{}
 }
 
-// miss notes that a greeting has had no answer.
+// miss notes that a greeting has had no answer. Time alone shows nothing, since nobody may have asked.
 func (s *sighting) miss() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.until = s.within(sightingSilenceMax); s.cluster.get() == "" {
-		s.until = time.Now()
+	if s.silentSince.IsZero() {
+		s.silentSince = time.Now()
 	}
-}
-
-// within gives until, or the end of that time if it is sooner. It needs the mutex.
-func (s *sighting) within(longest time.Duration) time.Time {
-	if end := time.Now().Add(longest); s.until.IsZero() || end.Before(s.until) {
-		return end
-	}
-	return s.until
+	s.isOut = s.isOut || s.cluster.get() == "" || time.Since(s.silentSince) >= sightingSilenceMax
 }
 
 // mayServe is true of any cluster for an address that has never been asked.
@@ -91,7 +86,7 @@ func (s *sighting) mayServe(cluster string) bool {
 	defer s.mutex.Unlock()
 	now := time.Now()
 	return s.former == cluster && now.Before(s.formerUntil) ||
-		!differ(s.cluster.get(), cluster) && (s.until.IsZero() || now.Before(s.until))
+		!differ(s.cluster.get(), cluster) && !s.isOut
 }
 
 // passesOver reports whether a call that is not in doubt should try elsewhere. A closed cluster's

@@ -180,3 +180,16 @@ func TestAClosedClusterIsPassedOverAndCostsOneCallWhenItIsReplaced(t *testing.T)
 	checkPayment(t, c, 10*time.Second, "b")
 	standby.checkRuns(t, "b")
 }
+
+func TestSilenceCountsOnlyUpToTheLastGreetingThatWasMissed(t *testing.T) {
+	var s sighting
+	s.hear("a", false)
+	s.miss()
+	s.silentSince = s.silentSince.Add(-31 * time.Second)
+	if !s.mayServe("a") {
+		t.Fatal("one missed greeting has passed for a long silence")
+	}
+	if s.miss(); s.mayServe("a") {
+		t.Fatal("a long silence has not counted")
+	}
+}

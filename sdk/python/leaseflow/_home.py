@@ -25,28 +25,32 @@ class Sighting:
     def __init__(self) -> None:
         self.cluster = self._former = ""
         self.is_closed = False
-        self._until, self._former_until = math.inf, -math.inf
+        # Whether it has stopped counting as its cluster's.
+        self._is_out = False
+        self._silent_since, self._former_until = math.inf, -math.inf
 
     def hear(self, cluster: str, is_closed: bool) -> None:
         if self.cluster and cluster != self.cluster:
             self._former = self.cluster
-            self._former_until = min(self._until, monotonic() + CHANGE_MAX_S)
+            self._former_until = -math.inf if self._is_out else monotonic() + CHANGE_MAX_S
         self.cluster, self.is_closed = cluster, is_closed
         self.renew()
 
     def renew(self) -> None:
         """It has answered a greeting. An older worker names its cluster only in an upgrade."""
-        self._until = math.inf if self.cluster and not self.is_closed else -math.inf
+        self._is_out, self._silent_since = not self.cluster or self.is_closed, math.inf
 
     def miss(self) -> None:
-        """It has not answered a greeting."""
-        self._until = min(self._until, monotonic() + SILENCE_MAX_S if self.cluster else -math.inf)
+        """It has not answered a greeting. Time alone shows nothing, since nobody may have asked."""
+        now = monotonic()
+        self._silent_since = min(self._silent_since, now)
+        self._is_out |= not self.cluster or now - self._silent_since >= SILENCE_MAX_S
 
     def may_serve(self, cluster: str) -> bool:
         """An address that has never been asked may serve any."""
         if self._former == cluster and monotonic() < self._former_until:
             return True
-        return self.cluster in ("", cluster) and monotonic() < self._until
+        return self.cluster in ("", cluster) and not self._is_out
 
 
 class Home:

@@ -7,7 +7,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
-from leaseflow import AddressError, RefusedError, UnknownError, _host
+from leaseflow import AddressError, RefusedError, UnknownError, _home, _host
 
 
 class Handler(BaseHTTPRequestHandler):
@@ -166,3 +166,14 @@ def test_a_closed_cluster_is_passed_over_and_costs_one_call_when_it_is_replaced(
     primary.runs.clear()
     assert client.run("pay", {}) == "b"
     assert (primary.runs, standby.runs) == ([], ["b"])
+
+
+def test_silence_counts_only_up_to_the_last_greeting_that_was_missed(monkeypatch):
+    monkeypatch.setattr(_home, "monotonic", lambda: 0)
+    sighting = _home.Sighting()
+    sighting.hear("a", False)
+    sighting.miss()
+    monkeypatch.setattr(_home, "monotonic", lambda: 31)
+    assert sighting.may_serve("a")
+    sighting.miss()
+    assert not sighting.may_serve("a")

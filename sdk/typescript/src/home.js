@@ -16,14 +16,16 @@ class Sighting {
   /** @type {string | undefined} */
   cluster;
   isClosed = false;
-  #untilMs = Infinity;
+  /** Whether it has stopped counting as its cluster's. */
+  #isOut = false;
+  #silentSinceMs = Infinity;
   /** @type {{ cluster?: string, untilMs: number }} */
   #former = { untilMs: -Infinity };
 
   /** @param {string} cluster @param {boolean} isClosed */
   hear(cluster, isClosed) {
     if (this.cluster && cluster !== this.cluster) {
-      const untilMs = Math.min(this.#untilMs, performance.now() + CHANGE_MS_MAX);
+      const untilMs = this.#isOut ? -Infinity : performance.now() + CHANGE_MS_MAX;
       this.#former = { cluster: this.cluster, untilMs };
     }
     [this.cluster, this.isClosed] = [cluster, isClosed];
@@ -32,20 +34,21 @@ class Sighting {
 
   /** It has answered a greeting. An older worker names its cluster only in an upgrade. */
   renew() {
-    this.#untilMs = this.cluster && !this.isClosed ? Infinity : -Infinity;
+    [this.#isOut, this.#silentSinceMs] = [!this.cluster || this.isClosed, Infinity];
   }
 
-  /** It has not answered a greeting. */
+  /** It has not answered a greeting. Time alone shows nothing, since nobody may have asked. */
   miss() {
-    const untilMs = this.cluster ? performance.now() + SILENCE_MS_MAX : -Infinity;
-    this.#untilMs = Math.min(this.#untilMs, untilMs);
+    const nowMs = performance.now();
+    this.#silentSinceMs = Math.min(this.#silentSinceMs, nowMs);
+    this.#isOut ||= !this.cluster || nowMs - this.#silentSinceMs >= SILENCE_MS_MAX;
   }
 
   /** An address that has never been asked may serve any. @param {string} cluster */
   mayServe(cluster) {
     const nowMs = performance.now();
     if (this.#former.cluster === cluster && nowMs < this.#former.untilMs) return true;
-    return (this.cluster ?? cluster) === cluster && nowMs < this.#untilMs;
+    return (this.cluster ?? cluster) === cluster && !this.#isOut;
   }
 }
 

@@ -6,6 +6,7 @@ import { once } from "node:events";
 import http from "node:http";
 import test, { after } from "node:test";
 import { Client, RefusedError, UnknownError } from "leaseflow/client";
+import { Sighting } from "../src/home.js";
 import { PATIENCE_MS, WORKFLOWS, eventually, startDev } from "./cluster.js";
 
 const clusters = await Promise.all([startDev(WORKFLOWS), startDev(WORKFLOWS)]);
@@ -169,4 +170,16 @@ test("a closed cluster is passed over, and costs one call when it is replaced", 
   primary.before = (request) => (runs += Number(isRun(request)));
   await pay(client, "promoted", 10_000);
   assert.deepEqual([await paid("promoted"), runs], [[1, 1], 0]);
+});
+
+test("silence counts only up to the last greeting that was missed", (t) => {
+  let nowMs = 0;
+  t.mock.method(performance, "now", () => nowMs);
+  const sighting = new Sighting();
+  sighting.hear("a", false);
+  sighting.miss();
+  nowMs += 31_000;
+  assert.ok(sighting.mayServe("a"));
+  sighting.miss();
+  assert.ok(!sighting.mayServe("a"));
 });

@@ -13,7 +13,7 @@ final class Links {
   private static final int BUSY_MAX = 256;
 
   final Link.Target target;
-  final Sighting sighting = new Sighting();
+  final Sighting sighting = new Sighting(Time::nowMs);
 
   // These are guarded by this.
   private final Deque<Link> idle = new ArrayDeque<>();

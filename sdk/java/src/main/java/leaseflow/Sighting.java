@@ -1,6 +1,7 @@
 package leaseflow;
 
 import java.io.IOException;
+import java.util.function.LongSupplier;
 
 /** What one address has said of its cluster. An id that is not known is empty. */
 final class Sighting {
@@ -16,10 +17,17 @@ final class Sighting {
   /** Whether it may be sent calls. Otherwise it is greeted first. */
   volatile boolean hasAnswered;
 
-  // These are guarded by this.
-  private long untilMs = Long.MAX_VALUE;
+  private final LongSupplier clockMs;
+
+  // These are guarded by this. One that is out has stopped counting as its cluster's.
+  private boolean isOut;
+  private long silentSinceMs = Long.MAX_VALUE;
   private String former = "";
   private long formerUntilMs;
+
+  Sighting(LongSupplier clockMs) {
+    this.clockMs = clockMs;
+  }
 
   static boolean differ(String cluster, String other) {
     return !cluster.equals(other) && !cluster.isEmpty() && !other.isEmpty();
@@ -36,7 +44,7 @@ final class Sighting {
     String theirs = head.cluster();
     if (differ(cluster, theirs)) {
       former = cluster;
-      formerUntilMs = Math.min(untilMs, Time.nowMs() + CHANGE_MS_MAX);
+      formerUntilMs = isOut ? Long.MIN_VALUE : clockMs.getAsLong() + CHANGE_MS_MAX;
     }
     if (!theirs.isEmpty()) {
       cluster = theirs;
@@ -47,19 +55,22 @@ final class Sighting {
 
   /** It has answered a greeting. An older worker names its cluster only in an upgrade. */
   synchronized void renew() {
-    untilMs = cluster.isEmpty() || isClosed ? Long.MIN_VALUE : Long.MAX_VALUE;
+    isOut = cluster.isEmpty() || isClosed;
+    silentSinceMs = Long.MAX_VALUE;
   }
 
-  /** It has not answered a greeting. */
+  /** It has not answered a greeting. Time alone shows nothing, since nobody may have asked. */
   synchronized void miss() {
     hasAnswered = false;
-    untilMs = Math.min(untilMs, cluster.isEmpty() ? Long.MIN_VALUE : Time.nowMs() + SILENCE_MS_MAX);
+    long nowMs = clockMs.getAsLong();
+    silentSinceMs = Math.min(silentSinceMs, nowMs);
+    isOut |= cluster.isEmpty() || nowMs - silentSinceMs >= SILENCE_MS_MAX;
   }
 
   /** An address that has never been asked may serve any. */
   synchronized boolean mayServe(String wanted) {
-    long nowMs = Time.nowMs();
+    long nowMs = clockMs.getAsLong();
     return (former.equals(wanted) && nowMs < formerUntilMs)
-        || (!differ(cluster, wanted) && nowMs < untilMs);
+        || (!differ(cluster, wanted) && !isOut);
   }
 }

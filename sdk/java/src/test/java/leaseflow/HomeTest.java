@@ -2,6 +2,7 @@ package leaseflow;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
@@ -182,5 +184,21 @@ final class HomeTest {
       assertEquals("b", pay(client, 10_000));
       assertEquals(List.of("b"), standby.runs);
     }
+  }
+
+  private static Link.Head naming(String cluster) {
+    return new Link.Head("HTTP/1.1", 404, Map.of("leaseflow-cluster", cluster));
+  }
+
+  @Test
+  void silenceCountsOnlyUpToTheLastGreetingThatWasMissed() throws IOException {
+    AtomicLong nowMs = new AtomicLong();
+    Sighting sighting = new Sighting(nowMs::get);
+    sighting.hear(naming("a"));
+    sighting.miss();
+    nowMs.set(31_000);
+    assertTrue(sighting.mayServe("a"));
+    sighting.miss();
+    assertFalse(sighting.mayServe("a"));
   }
 }
