@@ -40,6 +40,8 @@ func differ(cluster, other string) bool {
 type sighting struct {
 	cluster  clusterID
 	isClosed atomic.Bool
+	// wasKnown says that it had named a cluster before the client rested. It never changes.
+	wasKnown bool
 
 	mutex sync.Mutex
 	// isOut says that it has stopped counting as its cluster's.
@@ -77,7 +79,14 @@ func (s *sighting) miss() {
 	if s.silentSince.IsZero() {
 		s.silentSince = time.Now()
 	}
-	s.isOut = s.isOut || s.cluster.get() == "" || time.Since(s.silentSince) >= sightingSilenceMax
+	s.isOut = s.isOut || !s.wasKnown && s.cluster.get() == "" || time.Since(s.silentSince) >= sightingSilenceMax
+}
+
+// isKnown reports whether it is worth waiting for, if it falls silent.
+func (s *sighting) isKnown() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return !s.isOut && (s.wasKnown || s.cluster.get() != "")
 }
 
 // mayServe is true of any cluster for an address that has never been asked.
@@ -134,7 +143,9 @@ func (c *Client) clusterAt(w *worker) string {
 	if own != nil {
 		remains := false
 		for _, h := range c.hosts {
-			for _, it := range h.all() {
+			workers, isWaking := h.allOrWaking()
+			remains = remains || isWaking
+			for _, it := range workers {
 				if it.sighting.mayServe(*own) {
 					// A later attempt goes by what it says.
 					it.greet()

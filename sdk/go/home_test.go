@@ -193,3 +193,20 @@ func TestSilenceCountsOnlyUpToTheLastGreetingThatWasMissed(t *testing.T) {
 		t.Fatal("a long silence has not counted")
 	}
 }
+
+func TestAClientThatHasRestedWaitsForItsOwnCluster(t *testing.T) {
+	own, other := startStandIn(t, "a"), startStandIn(t, "b")
+	c := clientOf(t, strings.Replace(own.url, "127.0.0.1", "workers.test", 1), other.url)
+	h := c.hosts[0]
+	h.lookUp = func(context.Context, string) ([]string, error) { return []string{"127.0.0.1"}, nil }
+	c.preferred.Store(0)
+	checkPayment(t, c, time.Minute, "a")
+	h.mutex.Lock()
+	h.lookedUpAt = time.Now().Add(-2 * idleTimeout)
+	h.mutex.Unlock()
+	own.change(func() { own.added = [2]string{"Leaseflow-Target", "missing"} })
+	payWithin(c, time.Second)
+	own.change(func() { own.added = [2]string{} })
+	checkPayment(t, c, time.Minute, "a")
+	other.checkRuns(t)
+}

@@ -32,6 +32,8 @@ type host struct {
 	lookedUpAt time.Time
 	// ips is what the last lookup that succeeded gave.
 	ips []string
+	// rested has the addresses that were known before a rest, until the lookup after it ends.
+	rested map[string]bool
 }
 
 // inquiry is a greeting or a lookup, which calls share.
@@ -55,6 +57,13 @@ func (h *host) all() []*worker {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	return h.workers
+}
+
+// allOrWaking also reports whether it is waiting to hear if it still has the addresses that it knew.
+func (h *host) allOrWaking() ([]*worker, bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.workers, len(h.rested) > 0
 }
 
 // pick gives the worker that is shift after the preferred one, if it has answered.
@@ -214,6 +223,12 @@ func (h *host) lookUpAfter(interval time.Duration) {
 	}
 	if age := time.Since(h.lookedUpAt); age > idleTimeout {
 		// After so long a rest the name may have moved, so calls wait to hear.
+		h.rested = map[string]bool{}
+		for _, w := range h.workers {
+			if w.sighting.isKnown() {
+				h.rested[w.ip] = true
+			}
+		}
 		h.adopt(nil)
 	} else if age < interval && len(h.workers) > 0 {
 		return
@@ -231,6 +246,7 @@ func (h *host) lookUpAfter(interval time.Duration) {
 			h.ips = ips
 		}
 		h.adopt(h.ips)
+		h.rested = nil
 	}()
 }
 
@@ -251,7 +267,9 @@ func (h *host) adopt(ips []string) {
 		}
 	}
 	for ip := range unknown {
-		workers = append(workers, h.named.at(ip))
+		w := h.named.at(ip)
+		w.sighting.wasKnown = h.rested[ip]
+		workers = append(workers, w)
 		last, place := len(workers)-1, randomBelow(len(workers))
 		workers[place], workers[last] = workers[last], workers[place]
 	}

@@ -371,7 +371,8 @@ class AsyncClient:
     def _own_workers(self) -> Workers:
         """Connections belong to one event loop. So another, as after a fork, starts afresh."""
         if self._loop is not (loop := asyncio.get_running_loop()):
-            hosts = [Host(Worker(*each)) for each in self._settings]
+            former = iter(self._workers.all if self._loop else [])
+            hosts = [Host(Worker(*each), next(former, None)) for each in self._settings]
             cluster = self._workers.home.cluster if self._loop else ""
             self._loop, self._workers = loop, Workers(hosts, cluster)
         return self._workers

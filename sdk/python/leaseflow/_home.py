@@ -25,9 +25,16 @@ class Sighting:
     def __init__(self) -> None:
         self.cluster = self._former = ""
         self.is_closed = False
+        # Whether it had named a cluster before the client rested, or changed its event loop.
+        self.was_known = False
         # Whether it has stopped counting as its cluster's.
         self._is_out = False
         self._silent_since, self._former_until = math.inf, -math.inf
+
+    @property
+    def is_known(self) -> bool:
+        """Whether it is worth waiting for, if it falls silent."""
+        return not self._is_out and (self.was_known or bool(self.cluster))
 
     def hear(self, cluster: str, is_closed: bool) -> None:
         if self.cluster and cluster != self.cluster:
@@ -44,7 +51,7 @@ class Sighting:
         """It has not answered a greeting. Time alone shows nothing, since nobody may have asked."""
         now = monotonic()
         self._silent_since = min(self._silent_since, now)
-        self._is_out |= not self.cluster or now - self._silent_since >= SILENCE_MAX_S
+        self._is_out |= not self.is_known or now - self._silent_since >= SILENCE_MAX_S
 
     def may_serve(self, cluster: str) -> bool:
         """An address that has never been asked may serve any."""

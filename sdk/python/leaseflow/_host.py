@@ -25,8 +25,12 @@ _random = random.SystemRandom()
 
 
 class Host:
-    def __init__(self, named: Worker) -> None:
+    def __init__(self, named: Worker, former: "Host | None" = None) -> None:
+        """`former` is the same URL's in another event loop."""
         self._named = named
+        # The addresses that were known before a rest, until the lookup after it ends.
+        self._rested = former._known() if former else set()
+        named.sighting.was_known = named.ip in self._rested
         # The preferred one is first.
         self._workers = [named] if named.ip else []
         # Those that the name no longer has, until their calls have had time to end.
@@ -44,8 +48,8 @@ class Host:
 
     @property
     def is_unexplored(self) -> bool:
-        """Whether its name has yet to be looked up."""
-        return not self._workers and self._looked_up_at == -math.inf
+        """Whether its name has yet to be looked up, at first or after a rest."""
+        return not self._workers and (self._looked_up_at == -math.inf or bool(self._rested))
 
     @property
     def workers(self) -> list[Worker]:
@@ -118,6 +122,11 @@ class Host:
         for worker in [*self._workers, *self._gone]:
             worker.close()
 
+    def _known(self) -> set[str]:
+        if not self._workers:
+            return self._rested
+        return {it.ip for it in self._workers if it.sighting.is_known}
+
     def _turn(self, places: int) -> None:
         self._workers = self._workers[places:] + self._workers[:places]
 
@@ -128,6 +137,7 @@ class Host:
         age_s = monotonic() - self._looked_up_at
         if age_s > IDLE_TIMEOUT_S:
             # After so long a rest the name may have moved, so calls wait to hear.
+            self._rested = self._known()
             self._adopt([])
         if age_s >= interval_s or not self._workers:
             self._lookup = asyncio.create_task(self._look_up())
@@ -139,7 +149,7 @@ class Host:
         except (OSError, UnicodeError) as error:
             failure = self._named.silence("refused", error)
         self._adopt(self._ips)
-        self._lookup, self._looked_up_at = None, monotonic()
+        self._lookup, self._looked_up_at, self._rested = None, monotonic(), set()
         return failure
 
     def _adopt(self, ips: list[str]) -> None:
@@ -151,7 +161,9 @@ class Host:
         self._workers = [it for it in self._workers if it not in self._gone]
         for ip in dict.fromkeys(ips):
             if ip not in known:
-                self._workers.insert(_random.randint(0, len(self._workers)), self._named.at(ip))
+                worker = self._named.at(ip)
+                worker.sighting.was_known = ip in self._rested
+                self._workers.insert(_random.randint(0, len(self._workers)), worker)
         for worker in [it for it, since in self._gone.items() if now - since > IDLE_TIMEOUT_S]:
             del self._gone[worker]
             worker.close()

@@ -1,5 +1,6 @@
 """What a client reports when its way to the cluster misleads it."""
 
+import asyncio
 import json
 import threading
 from contextlib import suppress
@@ -7,7 +8,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
-from leaseflow import AddressError, RefusedError, UnknownError, _home, _host
+from leaseflow import AddressError, AsyncClient, RefusedError, UnknownError, _home, _host
 
 
 class Handler(BaseHTTPRequestHandler):
@@ -177,3 +178,44 @@ def test_silence_counts_only_up_to_the_last_greeting_that_was_missed(monkeypatch
     assert sighting.may_serve("a")
     sighting.miss()
     assert not sighting.may_serve("a")
+
+
+@pytest.mark.parametrize("name", ["workers.test", "127.0.0.1"])
+@pytest.mark.parametrize("changes_loop", [False, True])
+def test_a_client_that_has_rested_waits_for_its_own_cluster(
+    worker_of, monkeypatch, name, changes_loop
+):
+    async def look_up(_):
+        return ["127.0.0.1"]
+
+    monkeypatch.setattr(_host, "_addresses_of", look_up)
+    own, other = worker_of("a"), worker_of("b")
+    away = {"leaseflow-target": "missing"}
+    client = AsyncClient([f"http://{name}:{own.server_port}", other.url])
+
+    async def begin():
+        other.added = away
+        assert await client.run("pay", {}) == "a"
+        own.added, other.added = away, {}
+        for host in client._workers.all:
+            host._looked_up_at -= 120
+            for worker in host.workers:
+                worker.has_answered = False
+
+    async def go_on():
+        # The other is known to be there when its own is missed.
+        await client._own_workers().all[1].workers[0].greet()
+        client._workers._preferred = 0
+        with pytest.raises(RefusedError):
+            await client.run("pay", {}, timeout_s=0.5)
+        own.added = {}
+        assert await client.run("pay", {}) == "a"
+        await client.close()
+
+    async def both():
+        await begin()
+        await go_on()
+
+    for step in [begin, go_on] if changes_loop else [both]:
+        asyncio.run(step())
+    assert other.runs == []

@@ -16,11 +16,18 @@ class Sighting {
   /** @type {string | undefined} */
   cluster;
   isClosed = false;
+  /** Whether it had named a cluster before the client rested. */
+  wasKnown = false;
   /** Whether it has stopped counting as its cluster's. */
   #isOut = false;
   #silentSinceMs = Infinity;
   /** @type {{ cluster?: string, untilMs: number }} */
   #former = { untilMs: -Infinity };
+
+  /** Whether it is worth waiting for, if it falls silent. */
+  get isKnown() {
+    return !this.#isOut && (this.wasKnown || Boolean(this.cluster));
+  }
 
   /** @param {string} cluster @param {boolean} isClosed */
   hear(cluster, isClosed) {
@@ -41,7 +48,7 @@ class Sighting {
   miss() {
     const nowMs = performance.now();
     this.#silentSinceMs = Math.min(this.#silentSinceMs, nowMs);
-    this.#isOut ||= !this.cluster || nowMs - this.#silentSinceMs >= SILENCE_MS_MAX;
+    this.#isOut ||= !this.isKnown || nowMs - this.#silentSinceMs >= SILENCE_MS_MAX;
   }
 
   /** An address that has never been asked may serve any. @param {string} cluster */
@@ -103,7 +110,8 @@ class Home {
     const remaining = this.#workers().filter((it) => it.sighting.mayServe(own));
     // A later attempt goes by what they say.
     for (const it of remaining) it.greet();
-    return remaining.length > 0 ? own : (this.#cluster = theirs);
+    const isWaking = this.#hosts.some((host) => host.isWaking);
+    return remaining.length > 0 || isWaking ? own : (this.#cluster = theirs);
   }
 }
 

@@ -25,6 +25,8 @@ class Host {
   /** It gives any failure. @type {Promise<Reply | undefined> | undefined} */
   #lookup;
   #lookedUpAt = -Infinity;
+  /** The addresses that were known before a rest, until the lookup after it ends. @type {string[]} */
+  #rested = [];
 
   /** @param {Worker} named */
   constructor(named) {
@@ -35,6 +37,11 @@ class Host {
   /** Whether any of its addresses ever has. */
   get hasAnswered() {
     return this.#named.hasUrlAnswered;
+  }
+
+  /** Whether it is waiting to hear if it still has the addresses that it knew. */
+  get isWaking() {
+    return this.#rested.length > 0;
   }
 
   /** @returns {readonly Worker[]} */
@@ -116,7 +123,11 @@ class Host {
     if (ageMs < intervalMs && this.#workers.length > 0) return;
     const known = this.#workers.map((it) => `${it.address}`);
     // After so long a rest the name may have moved, so calls wait to hear.
-    if (ageMs > IDLE_TIMEOUT_MS) this.#adopt([]);
+    if (ageMs > IDLE_TIMEOUT_MS) {
+      const rested = this.#workers.filter((it) => it.sighting.isKnown);
+      this.#adopt([]);
+      this.#rested = rested.map((it) => `${it.address}`);
+    }
     this.#lookup = dns.promises
       .lookup(this.#named.name, { all: true })
       .then((found) => void this.#adopt(found.map((it) => it.address)))
@@ -136,10 +147,12 @@ class Host {
     const unknown = new Set(addresses);
     const workers = this.#workers.filter((it) => unknown.delete(`${it.address}`));
     for (const address of unknown) {
-      workers.splice(randomBelow(workers.length + 1), 0, this.#named.at(address));
+      const worker = this.#named.at(address);
+      worker.sighting.wasKnown = this.#rested.includes(address);
+      workers.splice(randomBelow(workers.length + 1), 0, worker);
     }
     for (const it of this.#workers) if (!workers.includes(it)) it.failedAt = performance.now();
-    this.#workers = workers;
+    [this.#workers, this.#rested] = [workers, []];
   }
 }
 

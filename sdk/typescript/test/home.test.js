@@ -183,3 +183,20 @@ test("silence counts only up to the last greeting that was missed", (t) => {
   sighting.miss();
   assert.ok(!sighting.mayServe("a"));
 });
+
+test("a client that has rested waits for its own cluster", async (t) => {
+  const own = await proxy(t, one, "127.0.0.2");
+  await proxy(t, other, "127.0.0.3", own.port);
+  let addresses = ["127.0.0.2"];
+  t.mock.method(dns.promises, "lookup", async () => addresses.map((address) => ({ address })));
+  const client = new Client({ urls: `http://workers.test:${own.port}` });
+  await pay(client, "woken");
+  addresses = ["127.0.0.2", "127.0.0.3"];
+  const now = performance.now.bind(performance);
+  t.mock.method(performance, "now", () => now() + 120_000);
+  own.loses = () => true;
+  await assert.rejects(pay(client, "woken", 1000), RefusedError);
+  own.loses = () => false;
+  await pay(client, "woken");
+  assert.deepEqual(await paid("woken"), [2, 0]);
+});

@@ -63,7 +63,7 @@ final class Home {
         workers().filter(it -> !own.isEmpty() && it.sighting.mayServe(own)).toList();
     // A later attempt goes by what they say.
     remaining.forEach(Worker::greet);
-    if (remaining.isEmpty()) {
+    if (own.isEmpty() || hosts.stream().noneMatch(host -> host.mayServe(own))) {
       cluster.compareAndSet(own, theirs);
     }
     return cluster.get();

@@ -45,6 +45,9 @@ final class Host {
   private List<InetAddress> lastFound = List.of();
   private boolean isClosed;
 
+  /** The addresses that were known before a rest, until the lookup after it ends. */
+  private List<InetAddress> rested = List.of();
+
   /** One that is under way. It gives any failure. */
   private CompletableFuture<Answer> lookup;
 
@@ -59,6 +62,11 @@ final class Host {
   /** Whether any of its addresses ever has. */
   boolean hasAnswered() {
     return named.hasUrlAnswered.get();
+  }
+
+  /** It may while it waits to hear if it still has the addresses that it knew. */
+  synchronized boolean mayServe(String cluster) {
+    return !rested.isEmpty() || workers.stream().anyMatch(it -> it.sighting.mayServe(cluster));
   }
 
   synchronized List<Worker> workers() {
@@ -167,11 +175,18 @@ final class Host {
     }
     long ageMs = Time.nowMs() - lookedUpMs;
     if (ageMs > Links.IDLE_MS_MAX) {
-      // After so long a rest the name may have moved, so calls wait to hear.
-      adopt(List.of());
+      rest();
     }
     if (ageMs >= intervalMs || workers.isEmpty()) {
       lookup = CompletableFuture.supplyAsync(this::lookUp, Time.THREADS);
+    }
+  }
+
+  /** After so long a rest the name may have moved, so calls wait to hear. */
+  synchronized void rest() {
+    if (!workers.isEmpty()) {
+      rested = workers.stream().filter(it -> it.sighting.isKnown()).map(it -> it.ip).toList();
+      adopt(List.of());
     }
   }
 
@@ -188,6 +203,7 @@ final class Host {
       if (!isClosed) {
         adopt(lastFound);
       }
+      rested = List.of();
       lookup = null;
       lookedUpMs = Time.nowMs();
     }
@@ -206,7 +222,11 @@ final class Host {
         Time.after(Links.IDLE_MS_MAX, () -> retire(worker));
       }
     }
-    unknown.forEach(ip -> workers.add(randomBelow(workers.size() + 1), new Worker(named, ip)));
+    for (InetAddress ip : unknown) {
+      Worker worker = new Worker(named, ip);
+      worker.sighting.wasKnown = rested.contains(ip);
+      workers.add(randomBelow(workers.size() + 1), worker);
+    }
   }
 
   private void retire(Worker worker) {

@@ -14,6 +14,9 @@ final class Sighting {
   volatile String cluster = "";
   volatile boolean isClosed;
 
+  /** Whether it had named a cluster before the client rested. */
+  volatile boolean wasKnown;
+
   /** Whether it may be sent calls. Otherwise it is greeted first. */
   volatile boolean hasAnswered;
 
@@ -64,7 +67,12 @@ final class Sighting {
     hasAnswered = false;
     long nowMs = clockMs.getAsLong();
     silentSinceMs = Math.min(silentSinceMs, nowMs);
-    isOut |= cluster.isEmpty() || nowMs - silentSinceMs >= SILENCE_MS_MAX;
+    isOut |= !isKnown() || nowMs - silentSinceMs >= SILENCE_MS_MAX;
+  }
+
+  /** Whether it is worth waiting for, if it falls silent. */
+  synchronized boolean isKnown() {
+    return !isOut && (wasKnown || !cluster.isEmpty());
   }
 
   /** An address that has never been asked may serve any. */

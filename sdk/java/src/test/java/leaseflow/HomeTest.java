@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -200,5 +201,29 @@ final class HomeTest {
     assertTrue(sighting.mayServe("a"));
     sighting.miss();
     assertFalse(sighting.mayServe("a"));
+  }
+
+  @Test
+  void aClientThatHasRestedWaitsForItsOwnCluster() throws IOException {
+    try (StandIn own = new StandIn("a");
+        StandIn other = new StandIn("b")) {
+      Config config = new Config();
+      config.urls = List.of(own.url.replace("127.0.0.1", "workers.test"), other.url);
+      config.nameServer = name -> new InetAddress[] {InetAddress.getLoopbackAddress()};
+      Cluster cluster = new Cluster(config);
+      try {
+        Host host = cluster.hosts.get(0);
+        long deadlineMs = Time.nowMs() + PATIENCE_MS;
+        assertEquals("a", cluster.home.clusterAt(host.reach(0, deadlineMs).join().worker()));
+        Worker stranger = cluster.hosts.get(1).reach(0, deadlineMs).join().worker();
+        own.added = Map.of("Leaseflow-Target", "missing");
+        host.rest();
+        assertEquals("a", cluster.home.clusterAt(stranger));
+        assertNull(host.reach(0, deadlineMs).join().worker());
+        assertEquals("a", cluster.home.clusterAt(stranger));
+      } finally {
+        cluster.close();
+      }
+    }
   }
 }
