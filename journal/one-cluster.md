@@ -21,7 +21,7 @@ A run's answer has no id, so the fast path is as it was. A client learns the id 
 | After some time with no outcome | An outage of the store, or an overload, would pass for a death. |
 | **Once no address can be its own cluster's** | Chosen. Three of the four ways are facts: the name has dropped the address, it answers as another, or it says that it is closed. |
 
-The fourth is silence for 30 s. Without it, a list with one dead address would hold a client for ever. An address that changes its cluster counts for the old one for another second, in which it is asked again, since it may be a balancer.
+The fourth is silence for 30 s. Without it, a list with one dead address would hold a client for ever. An address that changes its cluster counts for the old one for another second, and in an SDK until it has been greeted eight times, since it may be a balancer.
 Nothing is asked until another cluster has been met, so a client of one cluster does no more work than before.
 
 A call in doubt keeps the cluster of its first copy. The SDKs keep that id beside the call. The Rust client makes a new pool for a new cluster and the call keeps the old, so its table of requests is unchanged.

@@ -18,6 +18,8 @@ const (
 	sightingSilenceMax = 30 * time.Second
 	// A balancer may have both clusters behind one address.
 	sightingChangeMax = time.Second
+	// So such an address is also greeted this often, since that time may pass with nobody asking.
+	sightingChangeGreetings = 8
 )
 
 var errClusterClosed = errors.New("its cluster is closed")
@@ -45,30 +47,32 @@ type sighting struct {
 
 	mutex sync.Mutex
 	// isOut says that it has stopped counting as its cluster's.
-	isOut       bool
-	silentSince time.Time
-	former      string
-	formerUntil time.Time
+	isOut         bool
+	silentSince   time.Time
+	former        string
+	formerUntil   time.Time
+	greetingsLeft int
 }
 
 func (s *sighting) hear(cluster string, isClosed bool) {
 	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if last := s.cluster.get(); differ(last, cluster) {
-		s.former, s.formerUntil = last, time.Now().Add(sightingChangeMax)
+		s.former, s.formerUntil, s.greetingsLeft = last, time.Now().Add(sightingChangeMax), sightingChangeGreetings
 		if s.isOut {
 			s.former = ""
 		}
 	}
 	s.cluster.Store(&cluster)
 	s.isClosed.Store(isClosed)
-	s.mutex.Unlock()
-	s.renew()
+	s.isOut, s.silentSince = isClosed, time.Time{}
 }
 
 // renew notes the answer to a greeting. An older worker names its cluster only in an upgrade.
 func (s *sighting) renew() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.greetingsLeft--
 	s.isOut, s.silentSince = s.isClosed.Load() || s.cluster.get() == "", time.Time{}
 }
 
@@ -76,6 +80,7 @@ func (s *sighting) renew() {
 func (s *sighting) miss() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.greetingsLeft--
 	if s.silentSince.IsZero() {
 		s.silentSince = time.Now()
 	}
@@ -93,8 +98,7 @@ func (s *sighting) isKnown() bool {
 func (s *sighting) mayServe(cluster string) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	now := time.Now()
-	return s.former == cluster && now.Before(s.formerUntil) ||
+	return s.former == cluster && (s.greetingsLeft > 0 || time.Now().Before(s.formerUntil)) ||
 		!differ(s.cluster.get(), cluster) && !s.isOut
 }
 

@@ -210,3 +210,20 @@ func TestAClientThatHasRestedWaitsForItsOwnCluster(t *testing.T) {
 	checkPayment(t, c, time.Minute, "a")
 	other.checkRuns(t)
 }
+
+func TestAnAddressThatChangesItsClusterIsAskedAgainAfterAnyRest(t *testing.T) {
+	var s sighting
+	s.hear("a", false)
+	s.hear("b", false)
+	s.formerUntil = s.formerUntil.Add(-5 * time.Second)
+	for count := 0; count < 8; count++ {
+		if !s.mayServe("a") {
+			t.Fatalf("it was given up after %d greetings", count)
+		}
+		s.hear("b", false)
+		s.renew()
+	}
+	if s.mayServe("a") {
+		t.Fatal("it has not been given up")
+	}
+}

@@ -17,6 +17,8 @@ if TYPE_CHECKING:
 SILENCE_MAX_S = 30.0
 # A balancer may have both clusters behind one address.
 CHANGE_MAX_S = 1.0
+# So such an address is also greeted this often, since that time may pass with nobody asking.
+CHANGE_GREETINGS = 8
 
 
 class Sighting:
@@ -30,6 +32,7 @@ class Sighting:
         # Whether it has stopped counting as its cluster's.
         self._is_out = False
         self._silent_since, self._former_until = math.inf, -math.inf
+        self._greetings_left = 0
 
     @property
     def is_known(self) -> bool:
@@ -38,24 +41,28 @@ class Sighting:
 
     def hear(self, cluster: str, is_closed: bool) -> None:
         if self.cluster and cluster != self.cluster:
-            self._former = self.cluster
-            self._former_until = -math.inf if self._is_out else monotonic() + CHANGE_MAX_S
+            self._former = "" if self._is_out else self.cluster
+            self._former_until, self._greetings_left = monotonic() + CHANGE_MAX_S, CHANGE_GREETINGS
         self.cluster, self.is_closed = cluster, is_closed
-        self.renew()
+        self._is_out, self._silent_since = is_closed, math.inf
 
     def renew(self) -> None:
         """It has answered a greeting. An older worker names its cluster only in an upgrade."""
+        self._greetings_left -= 1
         self._is_out, self._silent_since = not self.cluster or self.is_closed, math.inf
 
     def miss(self) -> None:
         """It has not answered a greeting. Time alone shows nothing, since nobody may have asked."""
+        self._greetings_left -= 1
         now = monotonic()
         self._silent_since = min(self._silent_since, now)
         self._is_out |= not self.is_known or now - self._silent_since >= SILENCE_MAX_S
 
     def may_serve(self, cluster: str) -> bool:
         """An address that has never been asked may serve any."""
-        if self._former == cluster and monotonic() < self._former_until:
+        if self._former == cluster and (
+            self._greetings_left > 0 or monotonic() < self._former_until
+        ):
             return True
         return self.cluster in ("", cluster) and not self._is_out
 

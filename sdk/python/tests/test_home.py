@@ -219,3 +219,16 @@ def test_a_client_that_has_rested_waits_for_its_own_cluster(
     for step in [begin, go_on] if changes_loop else [both]:
         asyncio.run(step())
     assert other.runs == []
+
+
+def test_an_address_that_changes_its_cluster_is_asked_again_after_any_rest(monkeypatch):
+    monkeypatch.setattr(_home, "monotonic", lambda: 0)
+    sighting = _home.Sighting()
+    sighting.hear("a", False)
+    sighting.hear("b", False)
+    monkeypatch.setattr(_home, "monotonic", lambda: 5)
+    for _ in range(8):
+        assert sighting.may_serve("a")
+        sighting.hear("b", False)
+        sighting.renew()
+    assert not sighting.may_serve("a")

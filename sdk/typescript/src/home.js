@@ -10,6 +10,8 @@
 const SILENCE_MS_MAX = 30_000;
 /** A balancer may have both clusters behind one address. */
 const CHANGE_MS_MAX = 1000;
+/** So such an address is also greeted this often, since that time may pass with nobody asking. */
+const CHANGE_GREETINGS = 8;
 
 /** What one address has said of its cluster. */
 class Sighting {
@@ -21,8 +23,8 @@ class Sighting {
   /** Whether it has stopped counting as its cluster's. */
   #isOut = false;
   #silentSinceMs = Infinity;
-  /** @type {{ cluster?: string, untilMs: number }} */
-  #former = { untilMs: -Infinity };
+  /** @type {{ cluster: string, untilMs: number, greetingsLeft: number } | undefined} */
+  #former;
 
   /** Whether it is worth waiting for, if it falls silent. */
   get isKnown() {
@@ -32,20 +34,23 @@ class Sighting {
   /** @param {string} cluster @param {boolean} isClosed */
   hear(cluster, isClosed) {
     if (this.cluster && cluster !== this.cluster) {
-      const untilMs = this.#isOut ? -Infinity : performance.now() + CHANGE_MS_MAX;
-      this.#former = { cluster: this.cluster, untilMs };
+      const untilMs = performance.now() + CHANGE_MS_MAX;
+      const former = { cluster: this.cluster, untilMs, greetingsLeft: CHANGE_GREETINGS };
+      this.#former = this.#isOut ? undefined : former;
     }
     [this.cluster, this.isClosed] = [cluster, isClosed];
-    this.renew();
+    [this.#isOut, this.#silentSinceMs] = [isClosed, Infinity];
   }
 
   /** It has answered a greeting. An older worker names its cluster only in an upgrade. */
   renew() {
+    if (this.#former) this.#former.greetingsLeft--;
     [this.#isOut, this.#silentSinceMs] = [!this.cluster || this.isClosed, Infinity];
   }
 
   /** It has not answered a greeting. Time alone shows nothing, since nobody may have asked. */
   miss() {
+    if (this.#former) this.#former.greetingsLeft--;
     const nowMs = performance.now();
     this.#silentSinceMs = Math.min(this.#silentSinceMs, nowMs);
     this.#isOut ||= !this.isKnown || nowMs - this.#silentSinceMs >= SILENCE_MS_MAX;
@@ -53,8 +58,10 @@ class Sighting {
 
   /** An address that has never been asked may serve any. @param {string} cluster */
   mayServe(cluster) {
-    const nowMs = performance.now();
-    if (this.#former.cluster === cluster && nowMs < this.#former.untilMs) return true;
+    const former = this.#former;
+    if (former?.cluster === cluster) {
+      if (former.greetingsLeft > 0 || performance.now() < former.untilMs) return true;
+    }
     return (this.cluster ?? cluster) === cluster && !this.#isOut;
   }
 }

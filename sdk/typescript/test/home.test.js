@@ -200,3 +200,18 @@ test("a client that has rested waits for its own cluster", async (t) => {
   await pay(client, "woken");
   assert.deepEqual(await paid("woken"), [2, 0]);
 });
+
+test("an address that changes its cluster is asked again, however long the client rests", (t) => {
+  let nowMs = 0;
+  t.mock.method(performance, "now", () => nowMs);
+  const sighting = new Sighting();
+  sighting.hear("a", false);
+  sighting.hear("b", false);
+  nowMs += 5000;
+  for (let count = 0; count < 8; count++) {
+    assert.ok(sighting.mayServe("a"));
+    sighting.hear("b", false);
+    sighting.renew();
+  }
+  assert.ok(!sighting.mayServe("a"));
+});

@@ -11,6 +11,9 @@ final class Sighting {
   /** A balancer may have both clusters behind one address. */
   private static final long CHANGE_MS_MAX = 1000;
 
+  /** So such an address is also greeted this often, since that time may pass with nobody asking. */
+  private static final long CHANGE_GREETINGS = 8;
+
   volatile String cluster = "";
   volatile boolean isClosed;
 
@@ -27,6 +30,7 @@ final class Sighting {
   private long silentSinceMs = Long.MAX_VALUE;
   private String former = "";
   private long formerUntilMs;
+  private long greetingsLeft;
 
   Sighting(LongSupplier clockMs) {
     this.clockMs = clockMs;
@@ -46,24 +50,28 @@ final class Sighting {
     }
     String theirs = head.cluster();
     if (differ(cluster, theirs)) {
-      former = cluster;
-      formerUntilMs = isOut ? Long.MIN_VALUE : clockMs.getAsLong() + CHANGE_MS_MAX;
+      former = isOut ? "" : cluster;
+      formerUntilMs = clockMs.getAsLong() + CHANGE_MS_MAX;
+      greetingsLeft = CHANGE_GREETINGS;
     }
     if (!theirs.isEmpty()) {
       cluster = theirs;
       isClosed = !head.get("leaseflow-closed").isEmpty();
-      renew();
+      isOut = isClosed;
+      silentSinceMs = Long.MAX_VALUE;
     }
   }
 
   /** It has answered a greeting. An older worker names its cluster only in an upgrade. */
   synchronized void renew() {
+    greetingsLeft--;
     isOut = cluster.isEmpty() || isClosed;
     silentSinceMs = Long.MAX_VALUE;
   }
 
   /** It has not answered a greeting. Time alone shows nothing, since nobody may have asked. */
   synchronized void miss() {
+    greetingsLeft--;
     hasAnswered = false;
     long nowMs = clockMs.getAsLong();
     silentSinceMs = Math.min(silentSinceMs, nowMs);
@@ -78,7 +86,7 @@ final class Sighting {
   /** An address that has never been asked may serve any. */
   synchronized boolean mayServe(String wanted) {
     long nowMs = clockMs.getAsLong();
-    return (former.equals(wanted) && nowMs < formerUntilMs)
+    return (former.equals(wanted) && (greetingsLeft > 0 || nowMs < formerUntilMs))
         || (!differ(cluster, wanted) && !isOut);
   }
 }

@@ -226,4 +226,19 @@ final class HomeTest {
       }
     }
   }
+
+  @Test
+  void anAddressThatChangesItsClusterIsAskedAgainAfterAnyRest() throws IOException {
+    AtomicLong nowMs = new AtomicLong();
+    Sighting sighting = new Sighting(nowMs::get);
+    sighting.hear(naming("a"));
+    sighting.hear(naming("b"));
+    nowMs.set(5000);
+    for (int count = 0; count < 8; count++) {
+      assertTrue(sighting.mayServe("a"));
+      sighting.hear(naming("b"));
+      sighting.renew();
+    }
+    assertFalse(sighting.mayServe("a"));
+  }
 }
