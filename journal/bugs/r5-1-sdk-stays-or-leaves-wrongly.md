@@ -11,4 +11,9 @@
 
 **Cost.** The calls that first meet a replaced primary still wait out their time, since they are in doubt.
 
+**Still open.**
+
+- After a failed upgrade, the retry of a call in doubt goes by plain HTTP, which a worker of `4ff888ae` does not check. If the address has moved to another cluster, both pay. Such a call should wait for a batched connection.
+- Python's `islice(events, n)` leaves each slice's last event unacknowledged. Each `for` gets its own iterator on purpose, so that a `break` acknowledges nothing, and a slice looks the same.
+
 **Tests.** Each SDK's tests of `home`.
