@@ -163,3 +163,67 @@ func TestAClientThatHasRestedKeepsItsAddressesIfALookupFails(t *testing.T) {
 	h.mutex.Unlock()
 	checkPayment(t, c, time.Minute, "a")
 }
+
+func TestAClosedClusterIsPassedOverAndCostsOneCallWhenItIsReplaced(t *testing.T) {
+	primary, standby := startStandIn(t, "a"), startStandIn(t, "b")
+	shut := func(s *standIn) {
+		s.change(func() { s.added, s.loses = [2]string{"Leaseflow-Closed", "true"}, func() bool { return true } })
+	}
+	shut(standby)
+	c := clientOf(t, standby.url, primary.url)
+	c.preferred.Store(0)
+	checkPayment(t, c, 10*time.Second, "a")
+	shut(primary)
+	standby.change(func() { standby.added, standby.loses = [2]string{}, nil })
+	checkPayment(t, c, 2*time.Second, "unknown")
+	c.preferred.Store(1)
+	checkPayment(t, c, 10*time.Second, "b")
+	standby.checkRuns(t, "b")
+}
+
+func TestSilenceCountsOnlyUpToTheLastGreetingThatWasMissed(t *testing.T) {
+	var s sighting
+	s.hear("a", false)
+	s.miss()
+	s.silentSince = s.silentSince.Add(-31 * time.Second)
+	if !s.mayServe("a") {
+		t.Fatal("one missed greeting has passed for a long silence")
+	}
+	if s.miss(); s.mayServe("a") {
+		t.Fatal("a long silence has not counted")
+	}
+}
+
+func TestAClientThatHasRestedWaitsForItsOwnCluster(t *testing.T) {
+	own, other := startStandIn(t, "a"), startStandIn(t, "b")
+	c := clientOf(t, strings.Replace(own.url, "127.0.0.1", "workers.test", 1), other.url)
+	h := c.hosts[0]
+	h.lookUp = func(context.Context, string) ([]string, error) { return []string{"127.0.0.1"}, nil }
+	c.preferred.Store(0)
+	checkPayment(t, c, time.Minute, "a")
+	h.mutex.Lock()
+	h.lookedUpAt = time.Now().Add(-2 * idleTimeout)
+	h.mutex.Unlock()
+	own.change(func() { own.added = [2]string{"Leaseflow-Target", "missing"} })
+	payWithin(c, time.Second)
+	own.change(func() { own.added = [2]string{} })
+	checkPayment(t, c, time.Minute, "a")
+	other.checkRuns(t)
+}
+
+func TestAnAddressThatChangesItsClusterIsAskedAgainAfterAnyRest(t *testing.T) {
+	var s sighting
+	s.hear("a", false)
+	s.hear("b", false)
+	s.formerUntil = s.formerUntil.Add(-5 * time.Second)
+	for count := 0; count < 8; count++ {
+		if !s.mayServe("a") {
+			t.Fatalf("it was given up after %d greetings", count)
+		}
+		s.hear("b", false)
+		s.renew()
+	}
+	if s.mayServe("a") {
+		t.Fatal("it has not been given up")
+	}
+}

@@ -1,5 +1,6 @@
 """What a client reports when its way to the cluster misleads it."""
 
+import asyncio
 import json
 import threading
 from contextlib import suppress
@@ -7,7 +8,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
-from leaseflow import AddressError, RefusedError, UnknownError, _host
+from leaseflow import AddressError, AsyncClient, RefusedError, UnknownError, _home, _host
 
 
 class Handler(BaseHTTPRequestHandler):
@@ -150,3 +151,84 @@ def test_a_client_that_has_rested_keeps_its_addresses_if_a_lookup_fails(
     monkeypatch.setattr(_host, "IDLE_TIMEOUT_S", 0)
     monkeypatch.setattr(_host, "LOOKUP_INTERVAL_S", 0)
     assert client.run("pay", {}) == "a"
+
+
+def test_a_closed_cluster_is_passed_over_and_costs_one_call_when_it_is_replaced(connect, worker_of):
+    primary, standby = worker_of("a"), worker_of("b")
+    standby.added, standby.loses = {"leaseflow-closed": "true"}, lambda: True
+    # Each starts at either URL.
+    for _ in range(10):
+        client = connect([standby.url, primary.url])
+        assert client.run("pay", {}) == "a"
+    primary.added, standby.added = standby.added, primary.added
+    primary.loses, standby.loses = standby.loses, primary.loses
+    with pytest.raises(UnknownError):
+        client.run("pay", {}, timeout_s=2)
+    primary.runs.clear()
+    assert client.run("pay", {}) == "b"
+    assert (primary.runs, standby.runs) == ([], ["b"])
+
+
+def test_silence_counts_only_up_to_the_last_greeting_that_was_missed(monkeypatch):
+    monkeypatch.setattr(_home, "monotonic", lambda: 0)
+    sighting = _home.Sighting()
+    sighting.hear("a", False)
+    sighting.miss()
+    monkeypatch.setattr(_home, "monotonic", lambda: 31)
+    assert sighting.may_serve("a")
+    sighting.miss()
+    assert not sighting.may_serve("a")
+
+
+@pytest.mark.parametrize("name", ["workers.test", "127.0.0.1"])
+@pytest.mark.parametrize("changes_loop", [False, True])
+def test_a_client_that_has_rested_waits_for_its_own_cluster(
+    worker_of, monkeypatch, name, changes_loop
+):
+    async def look_up(_):
+        return ["127.0.0.1"]
+
+    monkeypatch.setattr(_host, "_addresses_of", look_up)
+    own, other = worker_of("a"), worker_of("b")
+    away = {"leaseflow-target": "missing"}
+    client = AsyncClient([f"http://{name}:{own.server_port}", other.url])
+
+    async def begin():
+        other.added = away
+        assert await client.run("pay", {}) == "a"
+        own.added, other.added = away, {}
+        for host in client._workers.all:
+            host._looked_up_at -= 120
+            for worker in host.workers:
+                worker.has_answered = False
+
+    async def go_on():
+        # The other is known to be there when its own is missed.
+        await client._own_workers().all[1].workers[0].greet()
+        client._workers._preferred = 0
+        with pytest.raises(RefusedError):
+            await client.run("pay", {}, timeout_s=0.5)
+        own.added = {}
+        assert await client.run("pay", {}) == "a"
+        await client.close()
+
+    async def both():
+        await begin()
+        await go_on()
+
+    for step in [begin, go_on] if changes_loop else [both]:
+        asyncio.run(step())
+    assert other.runs == []
+
+
+def test_an_address_that_changes_its_cluster_is_asked_again_after_any_rest(monkeypatch):
+    monkeypatch.setattr(_home, "monotonic", lambda: 0)
+    sighting = _home.Sighting()
+    sighting.hear("a", False)
+    sighting.hear("b", False)
+    monkeypatch.setattr(_home, "monotonic", lambda: 5)
+    for _ in range(8):
+        assert sighting.may_serve("a")
+        sighting.hear("b", False)
+        sighting.renew()
+    assert not sighting.may_serve("a")

@@ -10,42 +10,59 @@
 const SILENCE_MS_MAX = 30_000;
 /** A balancer may have both clusters behind one address. */
 const CHANGE_MS_MAX = 1000;
+/** So such an address is also greeted this often, since that time may pass with nobody asking. */
+const CHANGE_GREETINGS = 8;
 
 /** What one address has said of its cluster. */
 class Sighting {
   /** @type {string | undefined} */
   cluster;
-  #isClosed = false;
-  #untilMs = Infinity;
-  /** @type {{ cluster?: string, untilMs: number }} */
-  #former = { untilMs: -Infinity };
+  isClosed = false;
+  /** Whether it had named a cluster before the client rested. */
+  wasKnown = false;
+  /** Whether it has stopped counting as its cluster's. */
+  #isOut = false;
+  #silentSinceMs = Infinity;
+  /** @type {{ cluster: string, untilMs: number, greetingsLeft: number } | undefined} */
+  #former;
+
+  /** Whether it is worth waiting for, if it falls silent. */
+  get isKnown() {
+    return !this.#isOut && (this.wasKnown || Boolean(this.cluster));
+  }
 
   /** @param {string} cluster @param {boolean} isClosed */
   hear(cluster, isClosed) {
     if (this.cluster && cluster !== this.cluster) {
-      const untilMs = Math.min(this.#untilMs, performance.now() + CHANGE_MS_MAX);
-      this.#former = { cluster: this.cluster, untilMs };
+      const untilMs = performance.now() + CHANGE_MS_MAX;
+      const former = { cluster: this.cluster, untilMs, greetingsLeft: CHANGE_GREETINGS };
+      this.#former = this.#isOut ? undefined : former;
     }
-    [this.cluster, this.#isClosed] = [cluster, isClosed];
-    this.renew();
+    [this.cluster, this.isClosed] = [cluster, isClosed];
+    [this.#isOut, this.#silentSinceMs] = [isClosed, Infinity];
   }
 
   /** It has answered a greeting. An older worker names its cluster only in an upgrade. */
   renew() {
-    this.#untilMs = this.cluster && !this.#isClosed ? Infinity : -Infinity;
+    if (this.#former) this.#former.greetingsLeft--;
+    [this.#isOut, this.#silentSinceMs] = [!this.cluster || this.isClosed, Infinity];
   }
 
-  /** It has not answered a greeting. */
+  /** It has not answered a greeting. Time alone shows nothing, since nobody may have asked. */
   miss() {
-    const untilMs = this.cluster ? performance.now() + SILENCE_MS_MAX : -Infinity;
-    this.#untilMs = Math.min(this.#untilMs, untilMs);
+    if (this.#former) this.#former.greetingsLeft--;
+    const nowMs = performance.now();
+    this.#silentSinceMs = Math.min(this.#silentSinceMs, nowMs);
+    this.#isOut ||= !this.isKnown || nowMs - this.#silentSinceMs >= SILENCE_MS_MAX;
   }
 
   /** An address that has never been asked may serve any. @param {string} cluster */
   mayServe(cluster) {
-    const nowMs = performance.now();
-    if (this.#former.cluster === cluster && nowMs < this.#former.untilMs) return true;
-    return (this.cluster ?? cluster) === cluster && nowMs < this.#untilMs;
+    const former = this.#former;
+    if (former?.cluster === cluster) {
+      if (former.greetingsLeft > 0 || performance.now() < former.untilMs) return true;
+    }
+    return (this.cluster ?? cluster) === cluster && !this.#isOut;
   }
 }
 
@@ -60,6 +77,36 @@ class Home {
   }
 
   /**
+   * Whether a call that is not in doubt should try elsewhere. A closed cluster's answer would put it
+   * in doubt, and so keep it from an open one.
+   * @param {import("./worker.js").Worker} worker
+   */
+  passesOver(worker) {
+    const { cluster, isClosed } = worker.sighting;
+    if (!cluster || !isClosed) return false;
+    const others = this.#workers().filter(
+      (it) => it.sighting.mayServe(cluster) || differ(cluster, it.sighting.cluster),
+    );
+    if (others.length === 0 && this.#hosts.every((host) => host.workers.length > 0)) return false;
+    // Any of them may have opened or closed since.
+    for (const it of [worker, ...others]) it.greet();
+    return true;
+  }
+
+  /**
+   * A run's answer does not say if its cluster has closed, which matters once another has been met.
+   * @param {import("./worker.js").Worker} worker
+   */
+  noteFailure(worker) {
+    const { cluster } = worker.sighting;
+    if (this.#workers().some((it) => differ(cluster, it.sighting.cluster))) worker.greet();
+  }
+
+  #workers() {
+    return this.#hosts.flatMap((host) => host.workers);
+  }
+
+  /**
    * The cluster for a call that is not in doubt, and has come to `worker`.
    * @param {import("./worker.js").Worker} worker
    */
@@ -67,12 +114,17 @@ class Home {
     const theirs = worker.sighting.cluster;
     const own = (this.#cluster ??= theirs);
     if (!own || !theirs || theirs === own) return own;
-    const all = this.#hosts.flatMap((host) => host.workers);
-    const remaining = all.filter((it) => it.sighting.mayServe(own));
+    const remaining = this.#workers().filter((it) => it.sighting.mayServe(own));
     // A later attempt goes by what they say.
     for (const it of remaining) it.greet();
-    return remaining.length > 0 ? own : (this.#cluster = theirs);
+    const isWaking = this.#hosts.some((host) => host.isWaking);
+    return remaining.length > 0 || isWaking ? own : (this.#cluster = theirs);
   }
 }
 
-module.exports = { Home, Sighting };
+/** @param {string | undefined} cluster @param {string | undefined} other */
+function differ(cluster, other) {
+  return cluster !== undefined && other !== undefined && cluster !== other;
+}
+
+module.exports = { Home, Sighting, differ };

@@ -6,6 +6,7 @@ import { once } from "node:events";
 import http from "node:http";
 import test, { after } from "node:test";
 import { Client, RefusedError, UnknownError } from "leaseflow/client";
+import { Sighting } from "../src/home.js";
 import { PATIENCE_MS, WORKFLOWS, eventually, startDev } from "./cluster.js";
 
 const clusters = await Promise.all([startDev(WORKFLOWS), startDev(WORKFLOWS)]);
@@ -152,4 +153,65 @@ test("a client that has rested keeps its addresses if its name cannot be looked 
   t.mock.method(performance, "now", () => now() + 120_000);
   lookup.mock.mockImplementation(() => Promise.reject(new Error("the name server is out")));
   assert.deepEqual(await pay(client, "rested"), [2]);
+});
+
+test("a closed cluster is passed over, and costs one call when it is replaced", async (t) => {
+  const [primary, standby] = [await proxy(t, one), await proxy(t, other)];
+  const closed = { "leaseflow-closed": "true" };
+  [standby.added, standby.loses] = [closed, isRun];
+  const random = t.mock.method(Math, "random", () => 0);
+  const client = new Client({ urls: [standby.url, primary.url] });
+  random.mock.restore();
+  await pay(client, "promoted", 10_000);
+  assert.deepEqual(await paid("promoted"), [1, 0]);
+  [primary.added, primary.loses, standby.added, standby.loses] = [closed, isRun, {}, () => false];
+  await assert.rejects(pay(client, "in-doubt", 2000), UnknownError);
+  let runs = 0;
+  primary.before = (request) => (runs += Number(isRun(request)));
+  await pay(client, "promoted", 10_000);
+  assert.deepEqual([await paid("promoted"), runs], [[1, 1], 0]);
+});
+
+test("silence counts only up to the last greeting that was missed", (t) => {
+  let nowMs = 0;
+  t.mock.method(performance, "now", () => nowMs);
+  const sighting = new Sighting();
+  sighting.hear("a", false);
+  sighting.miss();
+  nowMs += 31_000;
+  assert.ok(sighting.mayServe("a"));
+  sighting.miss();
+  assert.ok(!sighting.mayServe("a"));
+});
+
+test("a client that has rested waits for its own cluster", async (t) => {
+  const own = await proxy(t, one, "127.0.0.2");
+  await proxy(t, other, "127.0.0.3", own.port);
+  let addresses = ["127.0.0.2"];
+  t.mock.method(dns.promises, "lookup", async () => addresses.map((address) => ({ address })));
+  const client = new Client({ urls: `http://workers.test:${own.port}` });
+  await pay(client, "woken");
+  addresses = ["127.0.0.2", "127.0.0.3"];
+  const now = performance.now.bind(performance);
+  t.mock.method(performance, "now", () => now() + 120_000);
+  own.loses = () => true;
+  await assert.rejects(pay(client, "woken", 1000), RefusedError);
+  own.loses = () => false;
+  await pay(client, "woken");
+  assert.deepEqual(await paid("woken"), [2, 0]);
+});
+
+test("an address that changes its cluster is asked again, however long the client rests", (t) => {
+  let nowMs = 0;
+  t.mock.method(performance, "now", () => nowMs);
+  const sighting = new Sighting();
+  sighting.hear("a", false);
+  sighting.hear("b", false);
+  nowMs += 5000;
+  for (let count = 0; count < 8; count++) {
+    assert.ok(sighting.mayServe("a"));
+    sighting.hear("b", false);
+    sighting.renew();
+  }
+  assert.ok(!sighting.mayServe("a"));
 });

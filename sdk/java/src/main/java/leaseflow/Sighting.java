@@ -1,6 +1,7 @@
 package leaseflow;
 
 import java.io.IOException;
+import java.util.function.LongSupplier;
 
 /** What one address has said of its cluster. An id that is not known is empty. */
 final class Sighting {
@@ -10,16 +11,30 @@ final class Sighting {
   /** A balancer may have both clusters behind one address. */
   private static final long CHANGE_MS_MAX = 1000;
 
+  /** So such an address is also greeted this often, since that time may pass with nobody asking. */
+  private static final long CHANGE_GREETINGS = 8;
+
   volatile String cluster = "";
+  volatile boolean isClosed;
+
+  /** Whether it had named a cluster before the client rested. */
+  volatile boolean wasKnown;
 
   /** Whether it may be sent calls. Otherwise it is greeted first. */
   volatile boolean hasAnswered;
 
-  // These are guarded by this.
-  private boolean isClosed;
-  private long untilMs = Long.MAX_VALUE;
+  private final LongSupplier clockMs;
+
+  // These are guarded by this. One that is out has stopped counting as its cluster's.
+  private boolean isOut;
+  private long silentSinceMs = Long.MAX_VALUE;
   private String former = "";
   private long formerUntilMs;
+  private long greetingsLeft;
+
+  Sighting(LongSupplier clockMs) {
+    this.clockMs = clockMs;
+  }
 
   static boolean differ(String cluster, String other) {
     return !cluster.equals(other) && !cluster.isEmpty() && !other.isEmpty();
@@ -35,31 +50,43 @@ final class Sighting {
     }
     String theirs = head.cluster();
     if (differ(cluster, theirs)) {
-      former = cluster;
-      formerUntilMs = Math.min(untilMs, Time.nowMs() + CHANGE_MS_MAX);
+      former = isOut ? "" : cluster;
+      formerUntilMs = clockMs.getAsLong() + CHANGE_MS_MAX;
+      greetingsLeft = CHANGE_GREETINGS;
     }
     if (!theirs.isEmpty()) {
       cluster = theirs;
       isClosed = !head.get("leaseflow-closed").isEmpty();
-      renew();
+      isOut = isClosed;
+      silentSinceMs = Long.MAX_VALUE;
     }
   }
 
   /** It has answered a greeting. An older worker names its cluster only in an upgrade. */
   synchronized void renew() {
-    untilMs = cluster.isEmpty() || isClosed ? Long.MIN_VALUE : Long.MAX_VALUE;
+    greetingsLeft--;
+    isOut = cluster.isEmpty() || isClosed;
+    silentSinceMs = Long.MAX_VALUE;
   }
 
-  /** It has not answered a greeting. */
+  /** It has not answered a greeting. Time alone shows nothing, since nobody may have asked. */
   synchronized void miss() {
+    greetingsLeft--;
     hasAnswered = false;
-    untilMs = Math.min(untilMs, cluster.isEmpty() ? Long.MIN_VALUE : Time.nowMs() + SILENCE_MS_MAX);
+    long nowMs = clockMs.getAsLong();
+    silentSinceMs = Math.min(silentSinceMs, nowMs);
+    isOut |= !isKnown() || nowMs - silentSinceMs >= SILENCE_MS_MAX;
+  }
+
+  /** Whether it is worth waiting for, if it falls silent. */
+  synchronized boolean isKnown() {
+    return !isOut && (wasKnown || !cluster.isEmpty());
   }
 
   /** An address that has never been asked may serve any. */
   synchronized boolean mayServe(String wanted) {
-    long nowMs = Time.nowMs();
-    return (former.equals(wanted) && nowMs < formerUntilMs)
-        || (!differ(cluster, wanted) && nowMs < untilMs);
+    long nowMs = clockMs.getAsLong();
+    return (former.equals(wanted) && (greetingsLeft > 0 || nowMs < formerUntilMs))
+        || (!differ(cluster, wanted) && !isOut);
   }
 }

@@ -2,7 +2,9 @@ package leaseflow;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -18,6 +20,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
@@ -158,5 +161,84 @@ final class HomeTest {
       assertTrue(refusal.getMessage().contains("removes both"), refusal.getMessage());
       assertEquals(List.of(), worker.runs);
     }
+  }
+
+  @Test
+  void aClosedClusterIsPassedOverAndCostsOneCallWhenItIsReplaced() throws IOException {
+    try (StandIn primary = new StandIn("a");
+        StandIn standby = new StandIn("b");
+        Client client = clientOf(standby.url, primary.url)) {
+      standby.added = Map.of("Leaseflow-Closed", "true");
+      standby.loses = () -> true;
+      // Each starts at either URL.
+      for (int count = 0; count < 10; count++) {
+        try (Client fresh = clientOf(standby.url, primary.url)) {
+          assertEquals("a", pay(fresh, 10_000));
+        }
+      }
+      assertEquals("a", pay(client, 10_000));
+      primary.added = standby.added;
+      primary.loses = standby.loses;
+      standby.added = Map.of();
+      standby.loses = () -> false;
+      assertThrows(UnknownException.class, () -> pay(client, 2000));
+      assertEquals("b", pay(client, 10_000));
+      assertEquals(List.of("b"), standby.runs);
+    }
+  }
+
+  private static Link.Head naming(String cluster) {
+    return new Link.Head("HTTP/1.1", 404, Map.of("leaseflow-cluster", cluster));
+  }
+
+  @Test
+  void silenceCountsOnlyUpToTheLastGreetingThatWasMissed() throws IOException {
+    AtomicLong nowMs = new AtomicLong();
+    Sighting sighting = new Sighting(nowMs::get);
+    sighting.hear(naming("a"));
+    sighting.miss();
+    nowMs.set(31_000);
+    assertTrue(sighting.mayServe("a"));
+    sighting.miss();
+    assertFalse(sighting.mayServe("a"));
+  }
+
+  @Test
+  void aClientThatHasRestedWaitsForItsOwnCluster() throws IOException {
+    try (StandIn own = new StandIn("a");
+        StandIn other = new StandIn("b")) {
+      Config config = new Config();
+      config.urls = List.of(own.url.replace("127.0.0.1", "workers.test"), other.url);
+      config.nameServer = name -> new InetAddress[] {InetAddress.getLoopbackAddress()};
+      Cluster cluster = new Cluster(config);
+      try {
+        Host host = cluster.hosts.get(0);
+        long deadlineMs = Time.nowMs() + PATIENCE_MS;
+        assertEquals("a", cluster.home.clusterAt(host.reach(0, deadlineMs).join().worker()));
+        Worker stranger = cluster.hosts.get(1).reach(0, deadlineMs).join().worker();
+        own.added = Map.of("Leaseflow-Target", "missing");
+        host.rest();
+        assertEquals("a", cluster.home.clusterAt(stranger));
+        assertNull(host.reach(0, deadlineMs).join().worker());
+        assertEquals("a", cluster.home.clusterAt(stranger));
+      } finally {
+        cluster.close();
+      }
+    }
+  }
+
+  @Test
+  void anAddressThatChangesItsClusterIsAskedAgainAfterAnyRest() throws IOException {
+    AtomicLong nowMs = new AtomicLong();
+    Sighting sighting = new Sighting(nowMs::get);
+    sighting.hear(naming("a"));
+    sighting.hear(naming("b"));
+    nowMs.set(5000);
+    for (int count = 0; count < 8; count++) {
+      assertTrue(sighting.mayServe("a"));
+      sighting.hear(naming("b"));
+      sighting.renew();
+    }
+    assertFalse(sighting.mayServe("a"));
   }
 }
