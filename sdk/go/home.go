@@ -24,6 +24,8 @@ const (
 
 var errClusterClosed = errors.New("its cluster is closed")
 
+var errNotBatched = errors.New("it has no batched connection")
+
 // clusterID is empty while it is not known.
 type clusterID struct{ atomic.Pointer[string] }
 
@@ -42,6 +44,8 @@ func differ(cluster, other string) bool {
 type sighting struct {
 	cluster  clusterID
 	isClosed atomic.Bool
+	// isChecking says that it has named its cluster in plain HTTP, and so checks a call's there.
+	isChecking atomic.Bool
 	// wasKnown says that it had named a cluster before the client rested. It never changes.
 	wasKnown bool
 

@@ -11,6 +11,7 @@ import (
 	"reflect"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -225,5 +226,27 @@ func TestAnAddressThatChangesItsClusterIsAskedAgainAfterAnyRest(t *testing.T) {
 	}
 	if s.mayServe("a") {
 		t.Fatal("it has not been given up")
+	}
+}
+
+func TestACallInDoubtIsNotSentInPlainHTTPToAWorkerThatWouldNotCheckIt(t *testing.T) {
+	var runs, upgrades atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Upgrade") != "" && upgrades.Add(1) == 1 {
+			socket, _, _ := w.(http.Hijacker).Hijack()
+			defer socket.Close()
+			fmt.Fprintf(socket, "HTTP/1.1 101 OK\r\nConnection: upgrade\r\nUpgrade: %s\r\nLeaseflow-Cluster: a\r\n\r\n", upgrade)
+			socket.Read(make([]byte, 1))
+			return
+		} else if r.Method == "POST" {
+			runs.Add(1)
+		}
+		w.WriteHeader(http.StatusNotFound)
+		fmt.Fprint(w, `{"status": "refused", "code": "not_found", "message": "no"}`)
+	}))
+	t.Cleanup(server.Close)
+	checkPayment(t, clientOf(t, server.URL), 2*time.Second, "unknown")
+	if runs.Load() != 0 {
+		t.Fatal("it was sent in plain HTTP")
 	}
 }

@@ -183,6 +183,8 @@ func (c *Client) settle(ctx context.Context, r *request) (answer, error) {
 			}
 			if w != nil && !isInDoubt && c.passesOver(w) {
 				a = w.silence(errClusterClosed, false)
+			} else if w != nil && isInDoubt && w.holdsBack(r) {
+				a = w.silence(errNotBatched, false)
 			} else if w != nil {
 				if !isInDoubt || r.cluster == "" {
 					r.cluster = c.clusterAt(w)

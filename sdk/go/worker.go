@@ -236,6 +236,19 @@ func (w *worker) connect() (open *connection, upgrading <-chan struct{}) {
 	return nil, w.upgrading
 }
 
+// holdsBack reports whether a call in doubt must wait for a batched connection, which this starts to
+// make. An older worker would take it in plain HTTP, whichever cluster the address leads to by now.
+func (w *worker) holdsBack(r *request) bool {
+	if w.sighting.cluster.get() == "" || w.sighting.isChecking.Load() || !fitsFrame(r) {
+		return false
+	}
+	if open, _ := w.connect(); open != nil {
+		return false
+	}
+	w.greet()
+	return true
+}
+
 // isUsable closes a connection whose token has been replaced.
 func (w *worker) isUsable(c *connection) bool {
 	if w.tokenFile != nil && c != nil && c.token != w.currentToken() {
@@ -367,6 +380,9 @@ func (w *worker) roundTrip(ctx context.Context, method, path, cluster string, he
 		return nil, errStripped
 	} else if theirs := response.Header.Get("Leaseflow-Cluster"); theirs != "" {
 		w.sighting.hear(theirs, response.Header.Get("Leaseflow-Closed") != "")
+		if response.StatusCode != http.StatusSwitchingProtocols {
+			w.sighting.isChecking.Store(true)
+		}
 	}
 	return response, nil
 }

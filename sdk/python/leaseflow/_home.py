@@ -27,6 +27,8 @@ class Sighting:
     def __init__(self) -> None:
         self.cluster = self._former = ""
         self.is_closed = False
+        # Whether it has named its cluster in plain HTTP, and so checks a call's there.
+        self.is_checking = False
         # Whether it had named a cluster before the client rested, or changed its event loop.
         self.was_known = False
         # Whether it has stopped counting as its cluster's.

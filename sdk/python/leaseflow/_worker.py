@@ -195,6 +195,18 @@ class Worker:
             self._upgrading = asyncio.create_task(self._upgrade())
         return False
 
+    def holds_back(self, request: Operation | Request) -> bool:
+        """Whether a call in doubt must wait for a batched connection, which this starts to make.
+
+        An older worker would take it in plain HTTP, whichever cluster the address leads to by now.
+        """
+        if not self.sighting.cluster or self.sighting.is_checking:
+            return False
+        if isinstance(request, Request) or not fits_frame(request) or self.is_connected():
+            return False
+        self.greet()
+        return True
+
     def close(self) -> None:
         for task in (self._greeting, self._upgrading):
             if task:
@@ -316,6 +328,7 @@ class Worker:
                 self.has_answered = False
             elif cluster := link.headers.get(b"leaseflow-cluster"):
                 self.sighting.hear(cluster.decode("latin-1"), b"leaseflow-closed" in link.headers)
+                self.sighting.is_checking |= "upgrade" not in request.headers
 
     def _close_idle(self) -> None:
         while self._idle:

@@ -98,6 +98,9 @@ class Workers:
                     elif not is_in_doubt and self.home.passes_over(reached):
                         worker = reached
                         body = worker.silence("refused", OSError("its cluster is closed"))
+                    elif is_in_doubt and reached.holds_back(request):
+                        worker = reached
+                        body = worker.silence("refused", OSError("it has no batched connection"))
                     else:
                         worker = reached
                         if not (is_in_doubt and cluster):

@@ -232,3 +232,29 @@ def test_an_address_that_changes_its_cluster_is_asked_again_after_any_rest(monke
         sighting.hear("b", False)
         sighting.renew()
     assert not sighting.may_serve("a")
+
+
+def test_a_call_in_doubt_is_not_sent_in_plain_http_to_a_worker_that_would_not_check_it(
+    connect, worker_of, monkeypatch
+):
+    worker, upgrades = worker_of(""), ["a"]
+
+    def serve(it):
+        if "upgrade" not in it.headers or not upgrades:
+            return it.answer(404, {"status": "refused", "code": "not_found", "message": "no"})
+        it.send_response(101)
+        it.send_header("upgrade", it.headers["upgrade"])
+        it.send_header("leaseflow-cluster", upgrades.pop())
+        it.end_headers()
+        it.rfile.read(1)
+        it.close_connection = True
+
+    def run(it):
+        worker.runs.append("plain")
+        it.close_connection = True
+
+    monkeypatch.setattr(Handler, "do_GET", serve)
+    monkeypatch.setattr(Handler, "do_POST", run)
+    with pytest.raises(UnknownError):
+        connect([worker.url]).run("pay", {}, timeout_s=2)
+    assert worker.runs == []

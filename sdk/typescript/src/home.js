@@ -18,6 +18,8 @@ class Sighting {
   /** @type {string | undefined} */
   cluster;
   isClosed = false;
+  /** Whether it has named its cluster in plain HTTP, and so checks a call's there. */
+  isChecking = false;
   /** Whether it had named a cluster before the client rested. */
   wasKnown = false;
   /** Whether it has stopped counting as its cluster's. */

@@ -144,7 +144,7 @@ class Worker {
    * Notes what an answer says of its cluster. Gives whether the request arrived with its target.
    * @param {import("node:http").IncomingMessage} response
    */
-  #hear({ headers }) {
+  #hear({ headers, statusCode }) {
     if (headers["leaseflow-target"] === "missing") {
       this.hasAnswered = false;
       return false;
@@ -152,6 +152,7 @@ class Worker {
     // Node joins the values of a header that a proxy has repeated.
     const [cluster] = `${headers["leaseflow-cluster"] ?? ""}`.split(",");
     if (cluster) this.sighting.hear(cluster, "leaseflow-closed" in headers);
+    if (cluster && statusCode !== 101) this.sighting.isChecking = true;
     return true;
   }
 
@@ -212,6 +213,19 @@ class Worker {
     return within(timeoutMs / 2, this.#upgrading).then(() =>
       this.#perform(request, cluster, msUntil(end)),
     );
+  }
+
+  /**
+   * Whether a call in doubt must wait for a batched connection, which this starts to make. An older
+   * worker would take it in plain HTTP, whichever cluster the address leads to by now.
+   * @param {Request | Operation} request
+   */
+  holdsBack(request) {
+    const { cluster, isChecking } = this.sighting;
+    if (!cluster || isChecking || "path" in request || !fitsFrame(request)) return false;
+    if (this.isConnected()) return false;
+    this.greet();
+    return true;
   }
 
   /** Whether a batched connection is open. If not, this starts to make one. */

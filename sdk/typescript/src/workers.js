@@ -101,6 +101,8 @@ class Workers {
         if (!worker) ({ worker, failure: answer } = await host.reach(shift, deadline));
         if (worker && !isInDoubt && this.#home.passesOver(worker)) {
           answer = silence("refused", worker.place, "its cluster is closed");
+        } else if (worker && isInDoubt && worker.holdsBack(request)) {
+          answer = silence("refused", worker.place, "it has no batched connection");
         } else if (worker) {
           if (!isInDoubt || !cluster) cluster = this.#home.clusterAt(worker);
           try {

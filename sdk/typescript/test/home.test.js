@@ -215,3 +215,22 @@ test("an address that changes its cluster is asked again, however long the clien
   }
   assert.ok(!sighting.mayServe("a"));
 });
+
+test("a call in doubt is not sent in plain HTTP to a worker that would not check it", async (t) => {
+  let [runs, upgrades] = [0, 0];
+  const server = http.createServer((request, response) => {
+    runs += Number(isRun(request));
+    response.writeHead(404).end('{"status":"refused","code":"not_found","message":"no"}');
+  });
+  server.on("upgrade", ({ headers }, socket) => {
+    if (++upgrades > 1) return void socket.destroy();
+    const said = `Connection: upgrade\r\nUpgrade: ${headers.upgrade}\r\nLeaseflow-Cluster: a`;
+    socket.once("data", () => socket.destroy()).write(`HTTP/1.1 101 OK\r\n${said}\r\n\r\n`);
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  t.after(() => server.close().closeAllConnections());
+  const { port } = /** @type {import("node:net").AddressInfo} */ (server.address());
+  const client = new Client({ urls: `http://127.0.0.1:${port}` });
+  await assert.rejects(pay(client, "older", 2000), UnknownError);
+  assert.equal(runs, 0);
+});

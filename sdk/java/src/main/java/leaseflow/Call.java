@@ -151,6 +151,10 @@ final class Call {
       return CompletableFuture.completedFuture(
           worker.silence(new IOException("its cluster is closed"), false));
     }
+    if (isInDoubt() && worker.holdsBack(request)) {
+      return CompletableFuture.completedFuture(
+          worker.silence(new IOException("it has no batched connection"), false));
+    }
     if (!isInDoubt() || request.cluster().isEmpty()) {
       request = request.to(cluster.home.clusterAt(worker));
     }

@@ -17,6 +17,9 @@ final class Sighting {
   volatile String cluster = "";
   volatile boolean isClosed;
 
+  /** Whether it has named its cluster in plain HTTP, and so checks a call's there. */
+  volatile boolean isChecking;
+
   /** Whether it had named a cluster before the client rested. */
   volatile boolean wasKnown;
 
@@ -55,6 +58,7 @@ final class Sighting {
       greetingsLeft = CHANGE_GREETINGS;
     }
     if (!theirs.isEmpty()) {
+      isChecking = isChecking || head.status() != 101;
       cluster = theirs;
       isClosed = !head.get("leaseflow-closed").isEmpty();
       isOut = isClosed;

@@ -242,6 +242,21 @@ final class Worker {
     return current != null && current.isOpen();
   }
 
+  /**
+   * Whether a call in doubt must wait for a batched connection, which this starts to make. An older
+   * worker would take it in plain HTTP, whichever cluster the address leads to by now.
+   */
+  boolean holdsBack(Request request) {
+    if (sighting.cluster.isEmpty()
+        || sighting.isChecking
+        || !Frames.fits(request)
+        || isConnected()) {
+      return false;
+    }
+    var unused = CompletableFuture.allOf(connect(), greet());
+    return true;
+  }
+
   /** Starts to make a batched connection. Gives what to wait for, unless the last try failed. */
   synchronized CompletableFuture<Void> connect() {
     if (isBatching

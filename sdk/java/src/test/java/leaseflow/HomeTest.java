@@ -241,4 +241,22 @@ final class HomeTest {
     }
     assertFalse(sighting.mayServe("a"));
   }
+
+  @Test
+  void aCallInDoubtIsNotSentInPlainHttpToAWorkerThatWouldNotCheckIt() throws IOException {
+    try (StandIn older = new StandIn("")) {
+      Cluster cluster = new Cluster(new Config().urls(List.of(older.url)));
+      try (Client client = new Client(cluster, Runnable::run)) {
+        Sighting sighting = cluster.hosts.get(0).workers().get(0).sighting;
+        older.loses =
+            () -> {
+              // As if it had named its cluster in an upgrade, which the stand-in cannot make.
+              sighting.cluster = "a";
+              return true;
+            };
+        assertThrows(UnknownException.class, () -> pay(client, 2000));
+        assertEquals(1, older.runs.size());
+      }
+    }
+  }
 }
