@@ -15,6 +15,7 @@
 **Still open.**
 
 - Such a call still goes to those workers by plain HTTP if it fits no frame, or the address has never taken an upgrade, or a newer worker was there before.
+- Behind a balancer that takes strict turns between two clusters, a command fails rightly, but blames the protocol's version.
 - Python's `islice(events, n)` leaves each slice's last event unacknowledged. Each `for` gets its own iterator on purpose, so that a `break` acknowledges nothing, and a slice looks the same.
 
 **Tests.** Each SDK's tests of `home`.
