@@ -9,6 +9,9 @@ CARGO_TEST := cargo test $(CARGO_FLAGS) --no-fail-fast
 # Every crate's integration tests, and those of them that start no server.
 SUITES := $(basename $(notdir $(patsubst %/main.rs,%,$(wildcard $(foreach it,crates tools,$(it)/*/tests/*.rs $(it)/*/tests/*/main.rs)))))
 LOGIC_SUITES := handshake machines protocol runtime
+# The end-to-end suite is the longest by far, so these parts of it follow shorter ones.
+AFTER_PROMISES := restore:: security:: transactions:: transfer:: upgrade::
+AFTER_NODES := fixtures::
 
 export PATH := $(PATH):$(or $(CARGO_HOME),$(HOME)/.cargo)/bin
 
@@ -64,13 +67,15 @@ test-logic: program-for-tests node_modules
 	$(CARGO_TEST) --doc
 
 test-commands: program-for-tests node_modules
-	$(CARGO_TEST) --test end_to_end
+	$(CARGO_TEST) --test end_to_end -- $(addprefix --skip ,$(AFTER_PROMISES) $(AFTER_NODES))
 
-test-promises: program-for-tests
+test-promises: program-for-tests node_modules
 	$(CARGO_TEST) --test promises
+	$(CARGO_TEST) --test end_to_end -- $(AFTER_PROMISES)
 
 test-nodes: program-for-tests
 	$(CARGO_TEST) $(addprefix --test ,$(filter-out $(LOGIC_SUITES) end_to_end promises,$(SUITES)))
+	$(CARGO_TEST) --test end_to_end -- $(AFTER_NODES)
 
 # One after another, since some use fixed ports.
 test-clients: program-for-tests node_modules

@@ -8,7 +8,7 @@
 | Everything at once | The simulators use every core, and would starve the tests that have timeouts. |
 | **Lints and simulations first, and then four lanes** | The lanes are the commands, the promises, the nodes and the clients. Ports are reserved across processes, and the lane of clients has all the tests with fixed ports. |
 
-The Makefile finds the suites by their files, so a new one runs in the lane of nodes.
+The end-to-end suite alone takes about 40 minutes on 8 cores, so two fifths of it follow the promises and the nodes. The Makefile finds the suites by their files, so a new one runs in the lane of nodes.
 
 ## Tests that failed on a busy machine
 
