@@ -1,10 +1,11 @@
 //! A cluster for one test, and plain ways to talk to it.
 
+use std::cell::RefCell;
 use std::fs;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -15,7 +16,7 @@ use reqwest::{Method, RequestBuilder};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tempfile::TempDir;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{OnceCell, Semaphore, SemaphorePermit};
 
 pub(crate) const BINARY: &str = env!("CARGO_BIN_EXE_leaseflow");
 pub(crate) const WORKFLOWS: &str =
@@ -29,12 +30,19 @@ pub(crate) const STORES: usize = 3;
 pub(crate) const PATIENCE: Duration = Duration::from_secs(60);
 const CORES_FOR_EACH_CLUSTER: usize = 4;
 
+/// One test's, however many places it has. Tests that each waited for a second could wait for ever.
+type Turn = OnceCell<SemaphorePermit<'static>>;
+
+thread_local! {
+    static OWN_TURN: RefCell<Weak<Turn>> = const { RefCell::new(Weak::new()) };
+}
+
 /// A folder, ports, and a turn at the machine's cores.
 pub(crate) struct Place {
     pub(crate) base_port: u16,
     dir: TempDir,
     _ports: Ports,
-    _turn: SemaphorePermit<'static>,
+    _turn: Arc<Turn>,
 }
 
 impl Place {
@@ -47,7 +55,9 @@ impl Place {
             let cores = thread::available_parallelism().unwrap().get();
             Semaphore::new(cores.div_ceil(CORES_FOR_EACH_CLUSTER))
         });
-        let turn = TURNS.acquire().await.unwrap();
+        let turn = OWN_TURN.with_borrow(Weak::upgrade).unwrap_or_default();
+        OWN_TURN.set(Arc::downgrade(&turn));
+        turn.get_or_init(async || TURNS.acquire().await.unwrap()).await;
         let ports = Ports::reserve(count).unwrap();
         let dir = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         Self { base_port: ports.base(), dir, _ports: ports, _turn: turn }
