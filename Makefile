@@ -10,7 +10,7 @@ CARGO_TEST := cargo test $(CARGO_FLAGS) --no-fail-fast
 SUITES := $(basename $(notdir $(patsubst %/main.rs,%,$(wildcard $(foreach it,crates tools,$(it)/*/tests/*.rs $(it)/*/tests/*/main.rs)))))
 LOGIC_SUITES := handshake machines protocol runtime
 # The end-to-end suite is the longest by far, so these parts of it follow shorter ones.
-AFTER_PROMISES := restore:: security:: transactions:: transfer:: upgrade::
+AFTER_PROMISES := restore:: transactions:: transfer:: upgrade::
 AFTER_NODES := fixtures::
 
 export PATH := $(PATH):$(or $(CARGO_HOME),$(HOME)/.cargo)/bin
@@ -51,6 +51,7 @@ test:
 	@scripts/setup helm
 	$(MAKE) test-logic
 	$(MAKE) --jobs --keep-going --output-sync=recurse test-commands test-promises test-nodes test-clients
+	$(MAKE) test-go
 
 test-rust:
 	$(MAKE) lint-rust test-logic
@@ -77,9 +78,10 @@ test-nodes: program-for-tests
 	$(CARGO_TEST) $(addprefix --test ,$(filter-out $(LOGIC_SUITES) end_to_end promises,$(SUITES)))
 	$(CARGO_TEST) --test end_to_end -- $(AFTER_NODES)
 
-# One after another, since some use fixed ports.
+# One after another, since some use fixed ports. Go's come last and alone: one counts the retries
+# of a client whose every call is answered within a second.
 test-clients: program-for-tests node_modules
-	$(MAKE) --jobs=1 test-typescript test-python test-go test-java test-chart
+	$(MAKE) --jobs=1 test-typescript test-python test-java test-chart
 
 ## The TypeScript SDK, the dashboard in a browser, the examples, the tutorial and the OpenAPI description.
 test-typescript: program-for-tests node_modules

@@ -8,7 +8,7 @@
 | Everything at once | The simulators use every core, and would starve the tests that have timeouts. |
 | **Lints and simulations first, and then four lanes** | The lanes are the commands, the promises, the nodes and the clients. Ports are reserved across processes, and the lane of clients has all the tests with fixed ports. |
 
-The end-to-end suite alone takes about 40 minutes on 8 cores, so two fifths of it follow the promises and the nodes. The Makefile finds the suites by their files, so a new one runs in the lane of nodes.
+The end-to-end suite alone takes about 40 minutes on 8 cores, so a quarter of it follow the promises and the nodes. The Makefile finds the suites by their files, so a new one runs in the lane of nodes.
 
 ## Tests that failed on a busy machine
 
@@ -20,3 +20,7 @@ The end-to-end suite alone takes about 40 minutes on 8 cores, so two fifths of i
 | Two of listings beside a renewal | Each started ten workers at once, and passed even if no renewal had waited. | Four at once, until twenty have waited. |
 
 At a load near 100, `the_books_balance_through_the_loss_of_a_zone` failed in its set-up, at a token that could not be checked, and `each_ends_a_repeated_job…` ran out of time. Neither was changed.
+
+On 8 cores the end-to-end suite hung. It has two turns there, and two tests each held one and waited for a second. A test now takes one turn for all its places.
+
+Go's test of the retry budget failed once beside all the lanes and the simulations. It counts 214 to 218 attempts of 250 as a rule. By reading, a call that is not answered within a second is retried outside that budget, so Go's tests now run last, and alone.
