@@ -15,7 +15,7 @@ AFTER_NODES := fixtures::
 
 export PATH := $(PATH):$(or $(CARGO_HOME),$(HOME)/.cargo)/bin
 
-.PHONY: build optimized demo dist dist-test quick test lint-rust test-rust test-logic test-commands test-promises test-nodes test-clients test-typescript test-python test-go test-java test-chart program-for-tests planted promises audit setup
+.PHONY: build optimized demo dist dist-test quick test lint-rust test-rust test-logic test-commands test-promises test-promises-alone test-nodes test-clients test-typescript test-python test-go test-java test-chart program-for-tests planted promises audit setup
 
 ## Leaves the one program at target/release/leaseflow.
 build: setup
@@ -51,11 +51,12 @@ test:
 	@scripts/setup helm
 	$(MAKE) test-logic
 	$(MAKE) --jobs --keep-going --output-sync=recurse test-commands test-promises test-nodes test-clients
-	$(MAKE) test-go
+	$(MAKE) test-promises-alone test-go
 
 test-rust:
 	$(MAKE) lint-rust test-logic
 	$(MAKE) --jobs --keep-going --output-sync=recurse test-commands test-promises test-nodes
+	$(MAKE) test-promises-alone
 
 lint-rust: setup
 	cargo fmt --all --check
@@ -71,8 +72,12 @@ test-commands: program-for-tests node_modules
 	$(CARGO_TEST) --test end_to_end -- $(addprefix --skip ,$(AFTER_PROMISES) $(AFTER_NODES))
 
 test-promises: program-for-tests node_modules
-	$(CARGO_TEST) --test promises
+	$(CARGO_TEST) --test promises -- --skip on_postgresql
 	$(CARGO_TEST) --test end_to_end -- $(AFTER_PROMISES)
+
+# Each has up to six PostgreSQL servers, which at its rate fill a small machine.
+test-promises-alone: program-for-tests
+	$(CARGO_TEST) --test promises -- --test-threads=1 on_postgresql
 
 test-nodes: program-for-tests
 	$(CARGO_TEST) $(addprefix --test ,$(filter-out $(LOGIC_SUITES) end_to_end promises,$(SUITES)))

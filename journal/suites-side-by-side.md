@@ -24,3 +24,5 @@ At a load near 100, `the_books_balance_through_the_loss_of_a_zone` failed in its
 On 8 cores the end-to-end suite hung. It has two turns there, and two tests each held one and waited for a second. A test now takes one turn for all its places.
 
 Go's test of the retry budget failed once beside all the lanes and the simulations. It counts 214 to 218 attempts of 250 as a rule. By reading, a call that is not answered within a second is retried outside that budget, so Go's tests now run last, and alone.
+
+Beside all the lanes and the simulations, `on_postgresql_an_upgrade_amid_faults…` was overloaded throughout, took 550 s, and missed a takeover. The promises' tests on PostgreSQL now run one at a time, with nothing beside them.
